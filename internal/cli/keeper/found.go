@@ -5,29 +5,29 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"github.com/quorumglass/quorumglass/internal/node/ledger"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/ceremony"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
-// Found is [ledger.Found], and adds shards whose boxes run apart to any that g has. Each is given by the addresses of
+// Found is [ceremony.Found], and adds shards whose boxes run apart to any that g has. Each is given by the addresses of
 // its boxes, in the replicas' order. The boxes' keys go in dir/box-N/keys, with N counting from 1 through all the shards.
 func Found(dir string, g *genesis.Genesis, replicas []string, shards [][]string) error {
-	keepers := ledger.NewKeys(len(replicas))
+	keepers := ceremony.NewKeys(len(replicas))
 	var identities []ed25519.PrivateKey
 	for _, addresses := range shards {
 		if len(addresses) != len(replicas) {
 			return fmt.Errorf("a shard needs a box for each of the %d replicas, and one has %d", len(replicas), len(addresses))
 		}
 		var shard genesis.Shard
-		for i, identity := range ledger.NewKeys(len(addresses)) {
+		for i, identity := range ceremony.NewKeys(len(addresses)) {
 			shard.Boxes = append(shard.Boxes, genesis.NewBox(keepers[i], len(g.Shards), keyfile.Public(identity), addresses[i]))
 			identities = append(identities, identity)
 		}
 		g.Shards = append(g.Shards, shard)
 	}
-	if err := ledger.FoundFor(keepers, dir, g, replicas); err != nil {
+	if err := ceremony.FoundFor(keepers, dir, g, replicas); err != nil {
 		return err
 	}
 	for i, identity := range identities {

@@ -14,7 +14,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/cli/keeper"
-	"github.com/quorumglass/quorumglass/internal/node/ledger"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/ceremony"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -70,7 +70,7 @@ func planNetwork(w io.Writer, folder string, g *genesis.Genesis, replicas []stri
 			return err
 		}
 	}
-	if err := ledger.Plan(folder, g, replicas); err != nil {
+	if err := ceremony.Plan(folder, g, replicas); err != nil {
 		return err
 	}
 	fmt.Fprintf(w, "Send %s to every keeper, with their number:\n", filepath.Join(folder, "plan.json"))

@@ -18,9 +18,10 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
-	"github.com/quorumglass/quorumglass/internal/node/ledger"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/ceremony"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/eras"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/handover"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/home"
 	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -118,7 +119,7 @@ func handoverPlanCommand() *cobra.Command {
 }
 
 func handoverJoinCommand() *cobra.Command {
-	var founder ledger.Founder
+	var founder ceremony.Founder
 	cmd := &cobra.Command{
 		Use:   "join FOLDER --number N --keys FOLDER --data FOLDER",
 		Short: "Take one keeper's part in making the next roster's keys, on that replica's machine",
@@ -142,7 +143,7 @@ with every other keeper's, by voice or face to face, before anybody signs.`,
 			}
 		}
 		progress, err := founder.JoinHandover(g)
-		if errors.Is(err, ledger.ErrFounded) {
+		if errors.Is(err, ceremony.ErrFounded) {
 			return command.Usagef("%s has already finished this ceremony", founder.KeysDir)
 		} else if err != nil {
 			return command.WithHint(err, "check the folders, the flags and the files that were copied, and run this again; if a card or a deal is still blamed, begin again with a new plan")
@@ -277,7 +278,7 @@ func handoverFinishCommand() *cobra.Command {
 		if _, err := handover.Level(ctx, dialer, &present); err != nil {
 			return command.WithHint(api.Refuse(api.Reason_REASON_UNAVAILABLE, "nothing was erased: %v", err), "run this again later, and keep every leaver running meanwhile")
 		}
-		erased, err := ledger.ErasePast(*keys, chain)
+		erased, err := home.At(*keys, "").ErasePast(chain)
 		if err != nil {
 			return err
 		}

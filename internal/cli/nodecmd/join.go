@@ -10,12 +10,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorumglass/quorumglass/internal/cli/command"
-	"github.com/quorumglass/quorumglass/internal/node/ledger"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/ceremony"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 func joinCommand() *cobra.Command {
-	var founder ledger.Founder
+	var founder ceremony.Founder
 	var keeper *string
 	cmd := &cobra.Command{
 		Use:   "join FOLDER --number N --keeper KEY --keys FOLDER --data FOLDER",
@@ -36,7 +36,7 @@ voice or face to face, before anybody starts a replica.`,
 				return command.Usagef("--keeper: %w", err)
 			}
 			progress, err := founder.Join()
-			if errors.Is(err, ledger.ErrFounded) {
+			if errors.Is(err, ceremony.ErrFounded) {
 				return command.WithHint(err, "start the replica; with no data folder it copies the ledger from the others")
 			} else if err != nil {
 				return command.WithHint(err, "check the folders, the flags and the files that were copied, and run this again; "+
@@ -51,7 +51,7 @@ voice or face to face, before anybody starts a replica.`,
 	return cmd
 }
 
-func addFounderFlags(cmd *cobra.Command, founder *ledger.Founder) (keeper *string) {
+func addFounderFlags(cmd *cobra.Command, founder *ceremony.Founder) (keeper *string) {
 	flags := cmd.Flags()
 	flags.IntVar(&founder.Number, "number", 0, "your replica's place in the plan, from 1")
 	keeper = flags.String("keeper", "", "the public `KEY` of your offline key, which \"quorumglass key new\" makes")
@@ -73,7 +73,7 @@ func writeRound(w io.Writer, folder string, wrote, awaits []string) {
 	}
 }
 
-func writeProgress(w io.Writer, founder ledger.Founder, progress ledger.Progress) {
+func writeProgress(w io.Writer, founder ceremony.Founder, progress ceremony.Progress) {
 	plan := progress.Plan
 	fmt.Fprintf(w, "You are replica %d of %q, at %s. %d of its %d replicas must agree.\n",
 		founder.Number, plan.Name, plan.Replicas[founder.Number-1].Address, plan.Signers, len(plan.Replicas))

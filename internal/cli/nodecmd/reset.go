@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorumglass/quorumglass/internal/cli/command"
-	"github.com/quorumglass/quorumglass/internal/node/ledger"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/ceremony"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/reset"
 	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
@@ -21,7 +21,7 @@ import (
 )
 
 // stoppedCommand is userCommand for work on the folders of a replica that is not running.
-func stoppedCommand(cmd *cobra.Command, run func(s *command.Session, g *genesis.Genesis, replica *ledger.Stopped, args []string) error) *cobra.Command {
+func stoppedCommand(cmd *cobra.Command, run func(s *command.Session, g *genesis.Genesis, replica *ceremony.Stopped, args []string) error) *cobra.Command {
 	keys := cmd.Flags().String("keys", "keys", "the replica's keys `folder`")
 	data := cmd.Flags().String("data", "data", "the replica's data `folder`")
 	command.User(cmd, func(_ context.Context, s *command.Session, args []string) error {
@@ -30,7 +30,7 @@ func stoppedCommand(cmd *cobra.Command, run func(s *command.Session, g *genesis.
 			return command.WithHint(err, "name the network's genesis file with --genesis")
 		}
 		log := slog.New(slog.NewTextHandler(s.Notes, &slog.HandlerOptions{Level: slog.LevelWarn}))
-		replica, err := ledger.OpenStopped(g, *keys, *data, log)
+		replica, err := ceremony.OpenStopped(g, *keys, *data, log)
 		if err != nil {
 			return err
 		}
@@ -54,7 +54,7 @@ func resetFloorCommand() *cobra.Command {
 		Use:   "floor FILE",
 		Short: "Write down the last log that this replica signed, for the other keepers",
 		Args:  cobra.ExactArgs(1),
-	}, func(s *command.Session, _ *genesis.Genesis, replica *ledger.Stopped, args []string) error {
+	}, func(s *command.Session, _ *genesis.Genesis, replica *ceremony.Stopped, args []string) error {
 		report, err := replica.Report(restored)
 		if err != nil {
 			return err
@@ -76,7 +76,7 @@ func resetPlanCommand() *cobra.Command {
 		Use:   "plan FILE FLOOR...",
 		Short: "Check this replica's copy, propose to start from it, and say what that would lose",
 		Args:  cobra.MinimumNArgs(2),
-	}, func(s *command.Session, g *genesis.Genesis, replica *ledger.Stopped, args []string) error {
+	}, func(s *command.Session, g *genesis.Genesis, replica *ceremony.Stopped, args []string) error {
 		reports := make([]reset.Report, len(args)-1)
 		for i, path := range args[1:] {
 			if err := loadJSON(path, &reports[i]); err != nil {
@@ -157,12 +157,12 @@ func loadPlan(paths []string) (plan reset.Plan, err error) {
 }
 
 func resetApplyCommand() *cobra.Command {
-	var consent ledger.Consent
+	var consent ceremony.Consent
 	cmd := stoppedCommand(&cobra.Command{
 		Use:   "apply PLAN...",
 		Short: "Check a plan, and ready this replica's folders to start as it says",
 		Args:  cobra.MinimumNArgs(1),
-	}, func(s *command.Session, g *genesis.Genesis, replica *ledger.Stopped, args []string) error {
+	}, func(s *command.Session, g *genesis.Genesis, replica *ceremony.Stopped, args []string) error {
 		plan, err := loadPlan(args)
 		if err != nil {
 			return err
@@ -171,14 +171,14 @@ func resetApplyCommand() *cobra.Command {
 		if errors.Is(err, era.ErrUnsigned) {
 			return command.WithHint(err, `have the keepers run "quorumglass ledger reset sign", and give every signed copy of the plan`)
 		}
-		if errors.Is(err, ledger.ErrUnsignedState) {
+		if errors.Is(err, ceremony.ErrUnsignedState) {
 			viewOfPlan(plan, verdict).WriteText(s.Notes)
 			return command.WithHint(err, "look for a copy that has one; failing that, agree with the other keepers to give --accept-unsigned-state")
 		}
-		if _, soon := errors.AsType[*ledger.TooSoonError](err); soon {
+		if _, soon := errors.AsType[*ceremony.TooSoonError](err); soon {
 			return command.WithHint(err, "apply the same plan again once that time has passed")
 		}
-		if errors.Is(err, ledger.ErrMayLose) {
+		if errors.Is(err, ceremony.ErrMayLose) {
 			viewOfPlan(plan, verdict).WriteText(s.Notes)
 			return command.WithHint(err, "look for a better copy or more floors; failing that, have the keepers sign the plan, and give --accept-loss")
 		}

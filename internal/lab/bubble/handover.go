@@ -10,9 +10,10 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/net/transport"
-	"github.com/quorumglass/quorumglass/internal/node/ledger"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/ceremony"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/eras"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/handover"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/home"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -100,7 +101,7 @@ func (h *Handover) hold(plan handover.Paper) {
 		node := waiting[0]
 		keeper, err := keyfile.Read(node.keeperPath())
 		n.check(err)
-		progress, err := ledger.Founder{Folder: folder, Number: node.Index + 1, Keeper: keyfile.Public(keeper), KeysDir: node.KeysDir, DataDir: node.DataDir}.JoinHandover(n.Genesis)
+		progress, err := ceremony.Founder{Folder: folder, Number: node.Index + 1, Keeper: keyfile.Public(keeper), KeysDir: node.KeysDir, DataDir: node.DataDir}.JoinHandover(n.Genesis)
 		if n.check(err); progress.Genesis == nil {
 			waiting = append(waiting, node)
 		}
@@ -142,7 +143,7 @@ func (h *Handover) Finish() {
 	for _, node := range n.Replicas {
 		chain, err := eras.Known(n.Genesis, node.KeysDir)
 		n.check(err)
-		_, err = ledger.ErasePast(node.KeysDir, chain)
+		_, err = home.At(node.KeysDir, "").ErasePast(chain)
 		n.check(err)
 	}
 	h.LoseLeavers()

@@ -5,7 +5,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/quorumglass/quorumglass/internal/node/ledger"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/ceremony"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/reset"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -32,10 +32,10 @@ func (n *Network) ResetTo(copyDir string) reset.Verdict {
 		n.check(os.RemoveAll(node.DataDir))
 	}
 	n.check(os.CopyFS(n.Replicas[0].DataDir, os.DirFS(copyDir)))
-	stopped, reports := make([]*ledger.Stopped, len(n.Replicas)), make([]reset.Report, len(n.Replicas))
+	stopped, reports := make([]*ceremony.Stopped, len(n.Replicas)), make([]reset.Report, len(n.Replicas))
 	for i, node := range n.Replicas {
 		var err error
-		stopped[i], err = ledger.OpenStopped(n.Genesis, node.KeysDir, node.DataDir, slog.New(slog.NewTextHandler(&node.log, nil)))
+		stopped[i], err = ceremony.OpenStopped(n.Genesis, node.KeysDir, node.DataDir, slog.New(slog.NewTextHandler(&node.log, nil)))
 		n.check(err)
 		reports[i], err = stopped[i].Report(false)
 		n.check(err)
@@ -55,7 +55,7 @@ func (n *Network) ResetTo(copyDir string) reset.Verdict {
 		}
 	}
 	for _, replica := range stopped {
-		_, err := replica.Apply(plan, ledger.Consent{Loss: true})
+		_, err := replica.Apply(plan, ceremony.Consent{Loss: true})
 		n.check(err)
 	}
 	return verdict

@@ -13,6 +13,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/node/ledger"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/ceremony"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -34,7 +35,7 @@ func (r *rig) amend(number uint64, settings genesis.Settings) {
 
 func TestAShardIsAddedClosedAndMovedWhilePollsAreOpen(t *testing.T) {
 	run(t, bubble.Config{}, func(r *rig) {
-		machines, keys := 0, ledger.NewKeys(3)
+		machines, keys := 0, ceremony.NewKeys(3)
 		startBox := func(key ed25519.PrivateKey) (*bubble.Node, string) {
 			machines++
 			address := fmt.Sprintf("127.254.%d.1:7403", machines)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/home"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/leap"
 )
 
@@ -55,7 +56,7 @@ func TestAMemberErasesAFailedPollsSecretAfterALeap(t *testing.T) {
 	c.runOperator()
 	c.runOperator()
 	id := c.accept(c.signed(c.treasury, &api.Write{Action: &api.Write_Request{Request: c.spec(c.now().Add(time.Hour))}}, nil)).Job
-	isKept := func() bool { return exists(filepath.Join(keys, fmt.Sprintf("poll-%d.key", id))) }
+	isKept := func() bool { return home.Exists(filepath.Join(keys, fmt.Sprintf("poll-%d.key", id))) }
 	eventually(t, "the member has the poll's secret", isKept)
 	c.skipped.Add(int64(24 * time.Hour)) // at the replicas alone
 	eventually(t, "the poll has failed", func() bool {

@@ -15,6 +15,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/quorumglass/quorumglass/internal/node/ledger/ceremony"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/home"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/leap"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
@@ -81,12 +83,12 @@ func foundCluster(t *testing.T, size int, amend func(*genesis.Genesis)) *cluster
 		addresses = append(addresses, listener.Addr().String())
 		c.replicas = append(c.replicas, &running{dir: filepath.Join(dir, fmt.Sprintf("replica-%d", i+1)), listener: listener})
 	}
-	if err := Found(dir, g, addresses); err != nil {
+	if err := ceremony.Found(dir, g, addresses); err != nil {
 		t.Fatal(err)
 	}
 	c.world = newWorld(t, g, treasury)
 	for _, r := range c.replicas {
-		c.boxes = append(c.boxes, must(keyfile.Read(filepath.Join(r.dir, "keys", identityFile))))
+		c.boxes = append(c.boxes, must(keyfile.Read(filepath.Join(r.dir, "keys", home.IdentityFile))))
 	}
 	return c
 }

@@ -132,13 +132,13 @@ func (c *cluster) startLiar(i int) {
 		rival := forged
 		rival.Head.Hash[0] ^= 1
 		n.replica.Tell(cosignTopic, cosign.Message{Signatures: []cosign.Signature{forged, rival}}.Encode())
-		part := drawing.Part{Job: n.state.Summary().Jobs + 1, Bytes: n.secrets.beacon.Part(new(api.Requested))}
+		part := drawing.Part{Job: n.state.Summary().Jobs + 1, Bytes: n.secrets.Beacon.Part(new(api.Requested))}
 		n.replica.Tell(partsTopic, drawing.Encode([]drawing.Part{part}))
 	})
 	var running sync.WaitGroup
 	running.Go(func() { n.replica.Run(ctx) })
 	running.Go(func() {
-		transport.Serve(ctx, transport.NewServer(n.replica.Handler(), n.secrets.identity), r.listener.lend())
+		transport.Serve(ctx, transport.NewServer(n.replica.Handler(), n.secrets.Identity), r.listener.lend())
 	})
 	c.t.Cleanup(func() {
 		stop()

@@ -59,7 +59,7 @@ func (n *node) draw(ctx context.Context) {
 	d := &drawer{node: n, table: drawing.New(drawing.Config{
 		Self:     n.replica.Status().Self,
 		Replicas: len(n.genesis.Replicas),
-		Part:     n.secrets.beacon.Part,
+		Part:     n.secrets.Beacon.Part,
 		Combine:  n.checker.Beacons().Combine,
 	})}
 	d.pacer = backlog.NewPacer(func() backlog.View {

@@ -35,8 +35,8 @@ func (laterEra) Error() string { return "the network is in a later era" }
 // entries, and would look like a promise of the new era, so it goes before the record comes.
 func (n *node) enter(cfg Config, passage *eras.Passage) error {
 	next := passage.To.Network
-	if next.Roster().Seat(keyfile.Public(n.secrets.identity)) >= 0 && n.state.Summary().Era.LossMs != passage.LossMs {
-		settings := replicaConfig(next, cfg.DataDir, n.secrets.identity)
+	if next.Roster().Seat(keyfile.Public(n.secrets.Identity)) >= 0 && n.state.Summary().Era.LossMs != passage.LossMs {
+		settings := cfg.home().ReplicaConfig(next, n.secrets.Identity)
 		settings.Logger = n.log
 		n.log.Warn("the ledger was reset with loss, without this replica; setting its database aside")
 		if err := replica.SetAside(settings); err != nil {
@@ -46,7 +46,7 @@ func (n *node) enter(cfg Config, passage *eras.Passage) error {
 	if inForce := n.state.Summary().Era; inForce.ID == passage.To.ID {
 		passage.Entry = inForce.Entry
 	}
-	return enterEra(n.eras, passage, n.secrets.identity)
+	return enterEra(n.eras, passage, n.secrets.Identity)
 }
 
 func enterEra(book *eras.Book, passage *eras.Passage, identity ed25519.PrivateKey) error {

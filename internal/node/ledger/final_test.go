@@ -14,6 +14,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/ceremony"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/reset"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
@@ -231,9 +232,9 @@ func TestAResetThatLosesNothingUndoesASignedRefusal(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, nil)
 	payer, payment := c.loseARefusal(records.MaxLifetime / 2)
-	stopped := must(OpenStopped(c.genesis, c.path(0, "keys"), c.path(0, "data"), slog.New(slog.DiscardHandler)))
+	stopped := must(ceremony.OpenStopped(c.genesis, c.path(0, "keys"), c.path(0, "data"), slog.New(slog.DiscardHandler)))
 	plan := must(stopped.Plan([]reset.Report{must(stopped.Report(false))}, nil))
-	if _, err := stopped.Apply(plan, Consent{}); errors.Is(err, ErrMayLose) {
+	if _, err := stopped.Apply(plan, ceremony.Consent{}); errors.Is(err, ceremony.ErrMayLose) {
 		return
 	}
 	c.startAll()
@@ -244,10 +245,10 @@ func TestAResetThatLosesNothingUndoesASignedRefusal(t *testing.T) {
 }
 
 // planReset has the stopped replicas write their floors, and the first a plan. If that is a loss, all the keepers sign it.
-func (c *cluster) planReset(restored bool) (stopped []*Stopped, plan reset.Plan) {
+func (c *cluster) planReset(restored bool) (stopped []*ceremony.Stopped, plan reset.Plan) {
 	var reports []reset.Report
 	for i := range c.replicas {
-		stopped = append(stopped, must(OpenStopped(c.genesis, c.path(i, "keys"), c.path(i, "data"), slog.New(slog.DiscardHandler))))
+		stopped = append(stopped, must(ceremony.OpenStopped(c.genesis, c.path(i, "keys"), c.path(i, "data"), slog.New(slog.DiscardHandler))))
 		reports = append(reports, must(stopped[i].Report(restored)))
 	}
 	return stopped, c.withSignatures(must(stopped[0].Plan(reports, nil)))
@@ -259,10 +260,10 @@ func TestAResetWaitsUntilTheWritesThatItForgetsHaveExpired(t *testing.T) {
 	payer, payment := c.loseARefusal(10 * time.Second)
 	stopped, plan := c.planReset(false)
 	for _, s := range stopped {
-		_, err := s.Apply(plan, Consent{Loss: true})
-		if soon, ok := errors.AsType[*TooSoonError](err); ok {
+		_, err := s.Apply(plan, ceremony.Consent{Loss: true})
+		if soon, ok := errors.AsType[*ceremony.TooSoonError](err); ok {
 			time.Sleep(time.Until(soon.Until))
-			_, err = s.Apply(plan, Consent{})
+			_, err = s.Apply(plan, ceremony.Consent{})
 		}
 		must(0, err)
 	}
@@ -284,14 +285,14 @@ func TestAResetThatKeepsARefusalDoesNotWait(t *testing.T) {
 		wantRefusal(t, "a payment of too much", err, api.Reason_REASON_INSUFFICIENT_FUNDS)
 		c.stopAll()
 		stopped, plan := c.planReset(false)
-		must(stopped[0].Apply(plan, Consent{}))
+		must(stopped[0].Apply(plan, ceremony.Consent{}))
 		c.startAll()
 		c.settle()
 	})
 	for _, restored := range []bool{false, true} {
 		stopped, plan := c.planReset(restored)
-		_, err := stopped[0].Apply(plan, Consent{Loss: true})
-		if _, soon := errors.AsType[*TooSoonError](err); !soon {
+		_, err := stopped[0].Apply(plan, ceremony.Consent{Loss: true})
+		if _, soon := errors.AsType[*ceremony.TooSoonError](err); !soon {
 			t.Errorf("a second reset, which forgets the refusal, ended with: %v", err)
 		}
 	}
@@ -311,7 +312,7 @@ func TestAPlanFromBeforeARefusalIsNotApplied(t *testing.T) {
 	wantRefusal(t, "a payment of too much", err, api.Reason_REASON_INSUFFICIENT_FUNDS)
 	c.stopAll()
 	must(0, errors.Join(os.RemoveAll(c.path(0, "data")), os.Rename(c.path(0, "planned"), c.path(0, "data"))))
-	if _, err := stopped[0].Apply(plan, Consent{}); err == nil {
+	if _, err := stopped[0].Apply(plan, ceremony.Consent{}); err == nil {
 		t.Error("the plan was applied")
 	}
 }
@@ -319,7 +320,7 @@ func TestAPlanFromBeforeARefusalIsNotApplied(t *testing.T) {
 // hideRestores has the replicas take the folders that they have for the originals.
 func (c *cluster) hideRestores() {
 	for i := range c.replicas {
-		must(0, Config{KeysDir: c.path(i, "keys"), DataDir: c.path(i, "data")}.folders().Settle())
+		must(0, Config{KeysDir: c.path(i, "keys"), DataDir: c.path(i, "data")}.home().Marks().Settle())
 	}
 }
 
@@ -458,11 +459,11 @@ func TestAReplicaThatStartsDuringAResetKeepsItsFloor(t *testing.T) {
 	c.pay(1)
 	c.stopAll()
 	_, plan := c.planReset(false)
-	stopped := must(OpenStopped(c.genesis, c.path(1, "keys"), t.TempDir(), slog.New(slog.DiscardHandler)))
+	stopped := must(ceremony.OpenStopped(c.genesis, c.path(1, "keys"), t.TempDir(), slog.New(slog.DiscardHandler)))
 	c.start(1)
 	eventually(t, "the replica runs", func() bool { return c.status(1).GetReplica() == 2 })
 
-	_, applyErr := stopped.Apply(plan, Consent{})
+	_, applyErr := stopped.Apply(plan, ceremony.Consent{})
 	_, reportErr := stopped.Report(false)
 	for _, err := range []error{applyErr, reportErr} {
 		if !strings.Contains(fmt.Sprint(err), "is a replica running with it?") {

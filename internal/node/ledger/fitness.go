@@ -84,7 +84,7 @@ func (n *node) expectGrounds(refusals floor.Refusals) {
 	if refusals.Grounds != [16]byte{} {
 		grounds = state.Grounds{Entry: refusals.Entry, Digest: refusals.Grounds}
 	}
-	secret := sha256.Sum256(append([]byte("quorumglass grounds of refusals\n"), n.secrets.identity.Seed()...))
+	secret := sha256.Sum256(append([]byte("quorumglass grounds of refusals\n"), n.secrets.Identity.Seed()...))
 	// The next entry may be a savepoint, which cannot wait for keepInTouch.
 	n.state.Expect(secret[:], grounds, func() { n.replica.SetAstray(true) })
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/ceremony"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/cosign"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
@@ -275,7 +276,7 @@ func TestACheckpointOfALostLogStopsNobody(t *testing.T) {
 	})
 	stopped, plan := c.planReset(false)
 	for _, s := range stopped {
-		must(s.Apply(plan, Consent{Loss: true}))
+		must(s.Apply(plan, ceremony.Consent{Loss: true}))
 	}
 	liar := make(chan *node, 1)
 	c.replicas[2].opened = func(n *node) { liar <- n }

@@ -7,7 +7,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -18,6 +17,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/boxclient"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/handover"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/home"
 	"github.com/quorumglass/quorumglass/internal/protocol/authority"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
@@ -44,7 +44,7 @@ func (l *lease) held() bool {
 // readyWord gives the word of a replica, seated or not, that it can take its seat in the next era.
 type readyWord struct {
 	genesis *genesis.Genesis
-	keysDir string
+	home    home.Home
 	// given is held while that word may yet be used.
 	given lease
 }
@@ -52,7 +52,7 @@ type readyWord struct {
 // recall is for a start. If the keeper has joined a handover that has not begun here, the last
 // process may have given its word, and the others may be waiting at the next era's gate.
 func (r *readyWord) recall() {
-	paper, err := handover.Read(filepath.Join(r.keysDir, agreedFile))
+	paper, err := handover.Read(r.home.Path(home.AgreedFile))
 	if err == nil && !r.hasBegun(paper) {
 		r.given.renew(wordLasts)
 	}
@@ -65,7 +65,7 @@ func (r *readyWord) hasBegun(paper handover.Paper) bool {
 // sign does so only for the charter that the keeper has joined, and only if check passes.
 func (r *readyWord) sign(ctx context.Context, eraID []byte, now func() time.Time, check func() error) (*api.GetReadyResponse, error) {
 	identity, err := limit.InTurn(ctx, func() (ed25519.PrivateKey, error) {
-		paper, err := handover.Read(filepath.Join(r.keysDir, agreedFile))
+		paper, err := handover.Read(r.home.Path(home.AgreedFile))
 		if err != nil || !bytes.Equal(new(paper.ID())[:], eraID) {
 			return nil, errors.New(`its keeper has not finished "handover join" for this charter`)
 		}
@@ -76,8 +76,8 @@ func (r *readyWord) sign(ctx context.Context, eraID []byte, now func() time.Time
 		if err != nil {
 			return nil, err
 		}
-		secrets, err := loadSecrets(r.keysDir, next)
-		return secrets.identity, err
+		secrets, err := r.home.Secrets(next)
+		return secrets.Identity, err
 	})
 	if err == nil {
 		err = check()
@@ -129,8 +129,8 @@ func (s *succession) hasDismissedLeavers() bool {
 	if before == nil {
 		return true
 	}
-	_, err := loadSecrets(s.readyWord.keysDir, before)
-	return err != nil && !isUnread(err)
+	_, err := s.readyWord.home.Secrets(before)
+	return err != nil && !home.IsUnread(err)
 }
 
 // level says what the replica or one of its boxes has yet to copy, if anything, and has a bit for each such box's shard.

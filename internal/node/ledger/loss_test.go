@@ -13,12 +13,15 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/mod/sumdb/tlog"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/ceremony"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/eras"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/home"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/store"
@@ -43,9 +46,9 @@ func (c *cluster) payUntilAllHaveSigned() {
 	}
 }
 
-func (c *cluster) stopped(i int) *Stopped {
+func (c *cluster) stopped(i int) *ceremony.Stopped {
 	c.replicas[i].stop()
-	return must(OpenStopped(c.genesis, c.path(i, "keys"), c.path(i, "data"), slog.New(slog.DiscardHandler)))
+	return must(ceremony.OpenStopped(c.genesis, c.path(i, "keys"), c.path(i, "data"), slog.New(slog.DiscardHandler)))
 }
 
 func (c *cluster) reports(replicas ...int) (reports []reset.Report) {
@@ -72,7 +75,7 @@ func (c *cluster) withSignatures(plan reset.Plan) reset.Plan {
 // apply returns the network in the era that the plan goes on in.
 func (c *cluster) apply(plan reset.Plan, replicas ...int) (next *genesis.Genesis) {
 	for _, i := range replicas {
-		next = must(c.stopped(i).Apply(plan, Consent{Loss: plan.Charter != nil})).Next
+		next = must(c.stopped(i).Apply(plan, ceremony.Consent{Loss: plan.Charter != nil})).Next
 	}
 	return next
 }
@@ -192,8 +195,8 @@ func TestALossAfterOneThatWasDatedAheadReusesNoNumber(t *testing.T) {
 	c := newCluster(t, 1, nil)
 	c.losePayment()
 	plan := c.planFrom(0, c.reports(0))
-	plan.Charter = must(draftLoss(c.genesis, nil, c.genesis.Settings, time.Now().Add(5*time.Minute).UnixMilli(), plan.Copy))
-	plan.Sign(c.genesis, c.stopped(0).key)
+	plan.Charter = must(proto.Marshal(c.genesis.Loss(time.Now().Add(5*time.Minute).UnixMilli(), c.genesis.Roster(), c.genesis.Settings, uint64(plan.Copy.Size), plan.Copy.Root)))
+	plan.Sign(c.genesis, must(home.At(c.path(0, "keys"), "").Identity()))
 	c.apply(c.withSignatures(plan), 0)
 	c.start(0)
 	makeRoll := func() uint64 {
@@ -201,7 +204,7 @@ func TestALossAfterOneThatWasDatedAheadReusesNoNumber(t *testing.T) {
 	}
 	lost := makeRoll()
 	c.loseDataOf(func() { lost = max(makeRoll(), makeRoll()) })
-	if last := lastNumber(must(eras.Known(c.genesis, c.path(0, "keys"))), []reset.Report{{Restored: true}}); uint64(last) < lost {
+	if last := reset.LastNumber(must(eras.Known(c.genesis, c.path(0, "keys"))), []reset.Report{{Restored: true}}); uint64(last) < lost {
 		t.Errorf("roll %d was lost, and restored floors put the last at %d", lost, last)
 	}
 	c.apply(c.planFrom(0, c.reports(0)), 0)
@@ -278,7 +281,7 @@ func TestKeepersWhoSplitOverTwoPlansSignAgain(t *testing.T) {
 	c.startAll()
 	c.awaitReason(0, "waiting for replicas [3 4]")
 	c.awaitReason(3, "waiting for replicas [1 2]")
-	if _, err := c.stopped(3).Apply(first, Consent{Loss: true}); err == nil {
+	if _, err := c.stopped(3).Apply(first, ceremony.Consent{Loss: true}); err == nil {
 		t.Error("a replica went back to an earlier charter")
 	}
 
@@ -330,7 +333,7 @@ func TestARestoredSourceMakesALoss(t *testing.T) {
 	c := threeOfFour(t)
 	c.wantBalance(c.balance(c.treasury), 0)
 	plan := c.planFrom(0, append(c.reports(1, 2, 3), must(c.stopped(0).Report(true))))
-	if _, err := c.stopped(1).Apply(plan, Consent{}); !errors.Is(err, ErrMayLose) {
+	if _, err := c.stopped(1).Apply(plan, ceremony.Consent{}); !errors.Is(err, ceremony.ErrMayLose) {
 		t.Fatalf("with no consent to a loss: %v", err)
 	}
 	next := c.apply(plan, 0, 1, 2, 3)
@@ -391,7 +394,7 @@ func TestAnOldReportHidesNoLoss(t *testing.T) {
 			t.Fatal("the test missed its case: the plan is a loss")
 		}
 		c.apply(plan, 0, 1)
-		if _, err := c.stopped(2).Apply(plan, Consent{}); !errors.Is(err, errFloorMoved) {
+		if _, err := c.stopped(2).Apply(plan, ceremony.Consent{}); !errors.Is(err, ceremony.ErrFloorMoved) {
 			t.Errorf("the replica whose report is old: %v", err)
 		}
 		c.barred = []int{3}

@@ -43,8 +43,8 @@ func (u *unseated) prepareStart(ctx context.Context) error {
 	if err := cmp.Or(durable.WriteFile(probe, []byte{0}, 0o600), os.Remove(probe)); err != nil {
 		return err
 	}
-	folders, founds := u.cfg.folders(), u.awaited.BeginsAsFounder(keyfile.Public(u.identity))
-	settings := replicaConfig(u.awaited.To, u.cfg.DataDir, u.identity)
+	folders, founds := u.cfg.home().Marks(), u.awaited.BeginsAsFounder(keyfile.Public(u.identity))
+	settings := u.cfg.home().ReplicaConfig(u.awaited.To, u.identity)
 	settings.Logger = u.cfg.Log
 	if folders.HasData() {
 		if err := replica.CheckFolder(settings); err != nil && (founds || !isPredecessors(settings, u.awaited.From, u.awaited.To)) {
@@ -63,10 +63,10 @@ func (u *unseated) stampAgain(ctx context.Context) error {
 	if err := u.awaited.CheckPending(ctx, u.dialer(), u.nextRoster()); err != nil {
 		return fmt.Errorf(`its folders are not those that "handover join" made, so it must first hear from the present replicas: %w`, err)
 	}
-	if err := (Founder{KeysDir: u.cfg.KeysDir, DataDir: u.cfg.DataDir}).stamp(u.awaited.To, u.identity); err != nil {
+	if err := u.cfg.home().Stamp(u.awaited.To, u.identity); err != nil {
 		return err
 	}
-	return u.cfg.folders().Settle()
+	return u.cfg.home().Marks().Settle()
 }
 
 func (u *unseated) dialer() transport.Dialer {

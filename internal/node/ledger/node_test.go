@@ -18,6 +18,8 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/ceremony"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/home"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -26,7 +28,9 @@ import (
 func TestFoundingAndKeys(t *testing.T) {
 	t.Parallel()
 	dir, otherDir := t.TempDir(), t.TempDir()
-	found := func(dir string, addresses ...string) error { return Found(dir, genesis.New("test", "toy"), addresses) }
+	found := func(dir string, addresses ...string) error {
+		return ceremony.Found(dir, genesis.New("test", "toy"), addresses)
+	}
 	if err := found(dir, "a:1", "b:1", "c:1", "d:1", "e:1", "f:1", "g:1", "h:1"); err == nil {
 		t.Error("a network of eight replicas was founded")
 	}
@@ -47,7 +51,7 @@ func TestFoundingAndKeys(t *testing.T) {
 	if err := run(filepath.Join(otherDir, "replica-1", "data")); !errors.Is(err, replica.ErrWrongDisk) {
 		t.Errorf("another network's disk: %v", err)
 	}
-	for _, name := range []string{beaconKeyFile, identityFile} {
+	for _, name := range []string{home.BeaconKeyFile, home.IdentityFile} {
 		if err := os.Rename(filepath.Join(otherDir, "replica-1", "keys", name), filepath.Join(keys, name)); err != nil {
 			t.Fatal(err)
 		}

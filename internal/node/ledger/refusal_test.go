@@ -16,6 +16,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/home"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -298,7 +299,7 @@ func TestOnlyReplicasReachThePeerServices(t *testing.T) {
 			}
 		}
 	}
-	peer := must(loadSecrets(c.replicas[1].dir+"/keys", c.genesis)).identity
+	peer := must(home.At(c.path(1, "keys"), "").Identity())
 	if status := post(peer, replica.PeerPath+"blobs"); status != http.StatusMisdirectedRequest { // it has not named its network
 		t.Errorf("a replica got status %d", status)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/ceremony"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/reset"
@@ -240,18 +241,18 @@ func TestAResetFromASoundDatabaseWithNoSnapshot(t *testing.T) {
 		must(0, os.RemoveAll(lost))
 	}
 
-	var stopped []*Stopped
+	var stopped []*ceremony.Stopped
 	var reports []reset.Report
 	for i := range c.replicas {
-		stopped = append(stopped, must(OpenStopped(c.genesis, c.path(i, "keys"), c.path(i, "data"), slog.New(slog.DiscardHandler))))
+		stopped = append(stopped, must(ceremony.OpenStopped(c.genesis, c.path(i, "keys"), c.path(i, "data"), slog.New(slog.DiscardHandler))))
 		reports = append(reports, must(stopped[i].Report(false)))
 	}
 	plan := must(stopped[0].Plan(reports, nil))
 	for _, s := range stopped {
-		if _, err := s.Apply(plan, Consent{Loss: true}); !errors.Is(err, ErrUnsignedState) {
+		if _, err := s.Apply(plan, ceremony.Consent{Loss: true}); !errors.Is(err, ceremony.ErrUnsignedState) {
 			t.Fatalf("without its keeper's consent: %v", err)
 		}
-		must(s.Apply(plan, Consent{UnsignedState: true}))
+		must(s.Apply(plan, ceremony.Consent{UnsignedState: true}))
 	}
 	c.startAll()
 	c.settle()

@@ -3,84 +3,16 @@ package ledger
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"log/slog"
 	"path/filepath"
 
-	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/eras"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/restored"
-	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
-	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
-
-// openBook is how every use of a replica's folders begins, since any may be the first after they were restored.
-//
-// The offline copy of a keys folder is made before its era has a record. So this enters the handovers that the genesis
-// file has, which take nothing away. A loss may take the database, and is left to the running node.
-func openBook(g *genesis.Genesis, folders restored.Folders, identity ed25519.PublicKey) (*eras.Book, error) {
-	if err := folders.Check(); err != nil {
-		return nil, err
-	}
-	book, err := eras.Open(g, folders.Keys)
-	if err != nil {
-		return nil, err
-	}
-	head, err := floor.Read(folders.Keys)
-	if err != nil {
-		return book, nil // the caller reads it too, and knows what to make of damage
-	}
-	loss := book.Pending().GetEra().GetCharter()
-	passage, err := filedHandover(g, book, folders.Keys, identity)
-	if err != nil {
-		return nil, err
-	}
-	// With no data beside it, a floor from before its era's first leaf is the offline copy's own.
-	early := (passage != nil && uint64(head.N) < passage.To.FirstLeaf()) || (loss != nil && uint64(head.N) <= loss.LogSize)
-	if early && !folders.HasData() {
-		err = folders.Mark()
-	}
-	if passage == nil || err != nil {
-		return book, err
-	}
-	passage.Key = identity
-	if err := book.Enter(passage); err != nil {
-		return nil, err
-	}
-	return eras.Open(g, folders.Keys)
-}
-
-// filedHandover returns the way to the last of the genesis file's eras that only handovers lead to, or nil.
-func filedHandover(g *genesis.Genesis, book *eras.Book, keysDir string, identity ed25519.PublicKey) (*eras.Passage, error) {
-	filed := book.Filed()
-	if len(filed) == 0 {
-		return nil, nil
-	}
-	var agreed []*api.LogProof
-	suits := book.Keeps
-	if book.Own().Roster().Seat(identity) < 0 {
-		change, err := readAgreed(g, keysDir)
-		if isUnread(err) {
-			return nil, err
-		} else if err != nil {
-			return nil, nil // it is no newcomer
-		}
-		agreed = change.Records
-		suits = func(p *eras.Passage) bool {
-			return p.To.Network.Roster().Seat(identity) >= 0 && p.LossMs < change.To.Charter().GetTimeMs()
-		}
-	}
-	for ; len(filed) > 0; filed = filed[:len(filed)-1] {
-		if passage, err := book.TakeAfter(agreed, filed); passage == nil || suits(passage) {
-			return passage, err
-		}
-	}
-	return nil, nil
-}
 
 var errRestored = errors.New("its folders were restored from a copy, and it has yet to sign the latest log")
 
@@ -135,7 +67,7 @@ func (n *node) settle(ctx context.Context) {
 // [replica.ErrMisapplied], since Q replicas had left version 2, and so could not sign its log too.
 func openAfresh(life context.Context, cfg Config, why error) (*node, error) {
 	_, settings, err := cfg.offline()
-	if err := cmp.Or(err, cfg.folders().Mark()); err != nil {
+	if err := cmp.Or(err, cfg.home().Marks().Mark()); err != nil {
 		return nil, err
 	}
 	settings.Logger.Warn("setting the database and the floor aside, and copying from the others", "why", why)
@@ -150,12 +82,12 @@ func openAfresh(life context.Context, cfg Config, why error) (*node, error) {
 
 // offline returns what it takes to work on the data folder before the replica runs.
 func (cfg Config) offline() (*eras.Book, replica.Config, error) {
-	identity, keyErr := keyfile.Read(filepath.Join(cfg.KeysDir, identityFile))
+	identity, keyErr := cfg.home().Identity()
 	book, err := eras.Open(cfg.Genesis, cfg.KeysDir)
 	if err := cmp.Or(keyErr, err); err != nil {
 		return nil, replica.Config{}, err
 	}
-	settings := replicaConfig(book.Own(), cfg.DataDir, identity)
+	settings := cfg.home().ReplicaConfig(book.Own(), identity)
 	settings.Logger = cmp.Or(cfg.Log, slog.Default())
 	return book, settings, nil
 }

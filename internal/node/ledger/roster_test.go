@@ -11,7 +11,9 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/ceremony"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/eras"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/home"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/protocol/authority"
 	"github.com/quorumglass/quorumglass/internal/protocol/era"
@@ -43,7 +45,7 @@ func (c *cluster) ceremony(signers, size int) (seating *genesis.Genesis, replica
 		replicas = append(replicas, &running{dir: filepath.Join(dir, fmt.Sprint("replica-", i+1)), listener: listenShared(c.t.(*testing.T)), stop: func() {}})
 		addresses = append(addresses, replicas[i].listener.Addr().String())
 	}
-	must(0, Found(dir, seating, addresses))
+	must(0, ceremony.Found(dir, seating, addresses))
 	for _, r := range replicas {
 		must(0, os.RemoveAll(filepath.Join(r.dir, "data")))
 	}
@@ -65,7 +67,7 @@ func TestALossMayChangeEveryKeyAndAddress(t *testing.T) {
 
 	c.replicas = replicas
 	plan := c.withSignatures(must(c.stopped(2).Plan(reports, seating)))
-	if _, err := c.stopped(2).Apply(plan, Consent{Loss: true}); !errors.Is(err, era.ErrUnsigned) {
+	if _, err := c.stopped(2).Apply(plan, ceremony.Consent{Loss: true}); !errors.Is(err, era.ErrUnsigned) {
 		t.Fatalf("with only the new keepers' signatures: %v", err)
 	}
 	c.replicas = old
@@ -98,7 +100,7 @@ func TestReplicasFollowAHandover(t *testing.T) {
 	// The first two stay, in each other's seats. The third goes, and two come.
 	seating, replicas := c.ceremony(3, 4)
 	for seat, was := range []int{1, 0} {
-		must(0, os.Rename(filepath.Join(replicas[seat].dir, "keys", beaconKeyFile), c.path(was, "keys", beaconKeyFile)))
+		must(0, os.Rename(filepath.Join(replicas[seat].dir, "keys", home.BeaconKeyFile), c.path(was, "keys", home.BeaconKeyFile)))
 		stays := c.genesis.Replicas[was]
 		stays.BeaconKey = seating.Replicas[seat].BeaconKey
 		seating.Replicas[seat], replicas[seat] = stays, c.replicas[was]
@@ -107,7 +109,7 @@ func TestReplicasFollowAHandover(t *testing.T) {
 	sign := func(i int) *api.Era_Signature { return era.Sign(charter, must(keyfile.Read(c.path(i, "keeper.key")))) }
 	command := &rulespb.Charter{Era: era.Signed(charter, sign(0), sign(2))}
 	for seat, r := range replicas {
-		signature := ed25519.Sign(must(keyfile.Read(filepath.Join(r.dir, "keys", identityFile))), authority.ReadyStatement(genesis.CharterID(charter), charter.TimeMs))
+		signature := ed25519.Sign(must(keyfile.Read(filepath.Join(r.dir, "keys", home.IdentityFile))), authority.ReadyStatement(genesis.CharterID(charter), charter.TimeMs))
 		command.Ready = append(command.Ready, &rulespb.Charter_Ready{TimeMs: charter.TimeMs, Attestation: &rulespb.Attestation{Replica: uint32(seat + 1), Signature: signature}})
 	}
 	leaf := c.tree(c.checkpoint()).N

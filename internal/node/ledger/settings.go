@@ -15,7 +15,7 @@ func (n *node) GetSettings(ctx context.Context, request *api.GetSettingsRequest)
 	amended, response := n.state.Amended(), &api.GetSettingsResponse{Dropped: n.state.LatelyDropped()}
 	if len(request.Challenge) == records.ChallengeSize {
 		inForce := records.InForce{Era: n.scope.Era, Number: amended.GetNumber(), Challenge: request.Challenge}
-		response.Signatures = append(response.Signatures, inForce.Sign(n.secrets.identity, n.replica.Status().Self+1))
+		response.Signatures = append(response.Signatures, inForce.Sign(n.secrets.Identity, n.replica.Status().Self+1))
 	}
 	if amended != nil {
 		response.Proof, err = n.prove(ctx, amended.Leaf)

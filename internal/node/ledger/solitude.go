@@ -22,7 +22,7 @@ func (d *doorbell) notingCalls(next http.Handler) http.Handler {
 	if len(d.node.genesis.Replicas) > 1 {
 		return next
 	}
-	own := keyfile.Public(d.node.secrets.identity)
+	own := keyfile.Public(d.node.secrets.Identity)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !own.Equal(transport.Caller(r)) {
 			d.rang.Store(true)

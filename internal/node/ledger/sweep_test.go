@@ -33,7 +33,7 @@ func (c *cluster) takeOver(i int) (n *node, stop func()) {
 	running.Go(func() { n.replica.Run(ctx) })
 	running.Go(func() { n.cosign(ctx) })
 	running.Go(func() { n.keepInTouch(ctx) })
-	running.Go(func() { transport.Serve(ctx, transport.NewServer(n.replica.Handler(), n.secrets.identity), listener) })
+	running.Go(func() { transport.Serve(ctx, transport.NewServer(n.replica.Handler(), n.secrets.Identity), listener) })
 	stop = sync.OnceFunc(func() {
 		cancel()
 		running.Wait()

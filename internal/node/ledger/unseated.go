@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -21,6 +20,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/eras"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/handover"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/home"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -45,11 +45,11 @@ type unseated struct {
 
 // openUnseated returns nil for a replica that has a seat, or no claim to one.
 func openUnseated(cfg Config) (*unseated, error) {
-	identity, err := keyfile.Read(filepath.Join(cfg.KeysDir, identityFile))
+	identity, err := cfg.home().Identity()
 	if err != nil {
-		return nil, fmt.Errorf("reading the replica's keys: %w", err)
+		return nil, err
 	}
-	book, err := openBook(cfg.Genesis, cfg.folders(), keyfile.Public(identity))
+	book, err := cfg.home().OpenBook(cfg.Genesis, keyfile.Public(identity))
 	seats := func(g *genesis.Genesis) bool { return g.Roster().Seat(keyfile.Public(identity)) >= 0 }
 	if err != nil {
 		return nil, err
@@ -58,12 +58,12 @@ func openUnseated(cfg Config) (*unseated, error) {
 	if seats(book.Own()) && !behind {
 		return nil, nil
 	}
-	u := &unseated{cfg: cfg, identity: identity, eras: book, preparing: make(chan struct{}, 1), readyWord: readyWord{genesis: cfg.Genesis, keysDir: cfg.KeysDir}}
+	u := &unseated{cfg: cfg, identity: identity, eras: book, preparing: make(chan struct{}, 1), readyWord: readyWord{genesis: cfg.Genesis, home: cfg.home()}}
 	switch {
 	case !behind && slices.ContainsFunc(book.Others(), seats) && book.Own().Charter().GetCause() == api.Charter_CAUSE_HANDOVER:
 		u.why = fmt.Errorf("it has no seat in era %s, and runs only for others to copy from", eras.Name(book.Own().EraID()))
-	case behind, !slices.ContainsFunc(book.Others(), seats) && exists(filepath.Join(cfg.KeysDir, agreedFile)):
-		change, err := readAgreed(cfg.Genesis, cfg.KeysDir)
+	case behind, !slices.ContainsFunc(book.Others(), seats) && cfg.home().Has(home.AgreedFile):
+		change, err := cfg.home().Agreed(cfg.Genesis)
 		if err != nil {
 			return nil, err
 		}
@@ -78,12 +78,12 @@ func openUnseated(cfg Config) (*unseated, error) {
 // hasOutlivedEra reports whether a keys folder has only the secrets of the handover that its keeper has joined. It is
 // then an offline copy from which those of its own era were erased, and it must get the record as a newcomer does.
 func hasOutlivedEra(cfg Config, own *genesis.Genesis) bool {
-	if _, err := loadSecrets(cfg.KeysDir, own); err == nil {
+	if _, err := cfg.home().Secrets(own); err == nil {
 		return false
 	}
-	change, err := readAgreed(cfg.Genesis, cfg.KeysDir)
+	change, err := cfg.home().Agreed(cfg.Genesis)
 	if err == nil {
-		_, err = loadSecrets(cfg.KeysDir, change.To)
+		_, err = cfg.home().Secrets(change.To)
 	}
 	return err == nil && change.To.Charter().GetTimeMs() > own.Charter().GetTimeMs()
 }

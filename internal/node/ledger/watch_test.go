@@ -17,6 +17,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/ceremony"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/watch"
 )
 
@@ -485,7 +486,7 @@ func TestAWatchThatResumesAcrossAResetIsToldOfThePollsThatHaveEnded(t *testing.T
 	})
 	stopped, plan := c.planReset(false)
 	for _, s := range stopped {
-		must(s.Apply(plan, Consent{}))
+		must(s.Apply(plan, ceremony.Consent{}))
 	}
 	c.startAll()
 	c.accept(p.cancel(c.treasury))

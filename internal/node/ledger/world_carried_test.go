@@ -83,7 +83,7 @@ func (c *oldCluster) drawn(spec *api.JobSpec) *play {
 	requested := must(first.state.Job(id)).Requested
 	var parts [][]byte
 	for _, n := range c.nodes {
-		parts = append(parts, n.secrets.beacon.Part(requested))
+		parts = append(parts, n.secrets.Beacon.Part(requested))
 	}
 	beacon, _ := first.checker.Beacons().Combine(requested, parts)
 	c.log(&rulespb.Command{Kind: &rulespb.Command_Draw{Draw: &rulespb.Draw{Entries: []*rulespb.Draw_Entry{{Job: id, Beacon: beacon}}}}})

@@ -26,6 +26,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/home"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
@@ -113,7 +114,7 @@ func newWorld(t testing.TB, g *genesis.Genesis, treasury ed25519.PrivateKey) *wo
 func worldOf(t testing.TB, network *devnet.Network) *world {
 	w := newWorld(t, network.Genesis, network.Treasury)
 	for _, node := range network.Ledgers {
-		w.boxes = append(w.boxes, must(keyfile.Read(filepath.Join(node.KeysDir, identityFile))))
+		w.boxes = append(w.boxes, must(keyfile.Read(filepath.Join(node.KeysDir, home.IdentityFile))))
 	}
 	return w
 }

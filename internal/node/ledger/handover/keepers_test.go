@@ -16,6 +16,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/node/ledger"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/ceremony"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/eras"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/handover"
@@ -188,8 +189,8 @@ func (k *crew) plan(taking []*bubble.Node, restored ...*bubble.Node) (reset.Plan
 	return plan, must(plan.Judge(k.published))
 }
 
-func (k *crew) stopped(node *bubble.Node) *ledger.Stopped {
-	return must(ledger.OpenStopped(k.published, node.KeysDir, node.DataDir, slog.New(slog.DiscardHandler)))
+func (k *crew) stopped(node *bubble.Node) *ceremony.Stopped {
+	return must(ceremony.OpenStopped(k.published, node.KeysDir, node.DataDir, slog.New(slog.DiscardHandler)))
 }
 
 // apply has every keeper apply a plan, and start again.
@@ -208,7 +209,7 @@ func (k *crew) applyStopped(plan *reset.Plan, verdict reset.Verdict) {
 		time.Sleep(time.Until(until))
 	}
 	for _, node := range k.Replicas {
-		must(k.stopped(node).Apply(*plan, ledger.Consent{Loss: verdict.Loss != ""}))
+		must(k.stopped(node).Apply(*plan, ceremony.Consent{Loss: verdict.Loss != ""}))
 	}
 }
 

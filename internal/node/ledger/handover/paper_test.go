@@ -12,7 +12,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/lab/memnet"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
-	"github.com/quorumglass/quorumglass/internal/node/ledger"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/ceremony"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/handover"
 	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
@@ -28,7 +28,7 @@ type keepers struct {
 
 func found(t testing.TB) keepers {
 	k := keepers{t.TempDir(), genesis.New("test", "toy")}
-	must(0, ledger.Found(k.dir, k.g, []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3", "127.0.0.1:4"}))
+	must(0, ceremony.Found(k.dir, k.g, []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3", "127.0.0.1:4"}))
 	must(0, os.Mkdir(k.path(5, ""), 0o700))
 	must(keyfile.Generate(k.path(5, "keeper.key")))
 	return k
@@ -56,8 +56,8 @@ func (k keepers) folder(t testing.TB) string {
 	return folder
 }
 
-func (k keepers) join(folder string, number, machine int) (ledger.Progress, error) {
-	return ledger.Founder{Folder: folder, Number: number, Keeper: keyfile.Public(k.key(machine)), KeysDir: k.path(machine, "keys"), DataDir: k.path(machine, "data")}.JoinHandover(k.g)
+func (k keepers) join(folder string, number, machine int) (ceremony.Progress, error) {
+	return ceremony.Founder{Folder: folder, Number: number, Keeper: keyfile.Public(k.key(machine)), KeysDir: k.path(machine, "keys"), DataDir: k.path(machine, "data")}.JoinHandover(k.g)
 }
 
 // charter gives seat 2 to the fifth machine, and returns the file's path.
@@ -65,7 +65,7 @@ func (k keepers) charter(t testing.TB) string {
 	folder := k.folder(t)
 	for range 3 {
 		for seat, machine := range []int{1, 5, 3, 4} {
-			if _, err := k.join(folder, seat+1, machine); err != nil && !errors.Is(err, ledger.ErrFounded) {
+			if _, err := k.join(folder, seat+1, machine); err != nil && !errors.Is(err, ceremony.ErrFounded) {
 				t.Fatal(err)
 			}
 		}

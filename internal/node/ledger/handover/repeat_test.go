@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorumglass/quorumglass/internal/node/ledger"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/eras"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/handover"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/home"
 )
 
 func TestACharterIsStillKnownToBeLoggedInALaterEra(t *testing.T) {
@@ -35,7 +35,7 @@ func TestALeaverCanFinishTwice(t *testing.T) {
 		k.Replicas[1].AwaitReady()
 		chain := must(eras.Known(k.Genesis, k.Replicas[1].KeysDir))
 		for _, want := range []int{2, 0} {
-			if erased, err := ledger.ErasePast(leaver.KeysDir, chain); err != nil || len(erased) != want {
+			if erased, err := home.At(leaver.KeysDir, "").ErasePast(chain); err != nil || len(erased) != want {
 				k.t.Errorf("it erased %q, and not %d files: %v", erased, want, err)
 			}
 		}
@@ -50,7 +50,7 @@ func TestFinishingAHandoverFailsWhileAnOldShareCannotBeRead(t *testing.T) {
 		keys := k.Replicas[0].KeysDir
 		old := filepath.Join(keys, "beacon.key")
 		must(0, errors.Join(os.Remove(old), os.Symlink(old, old)))
-		if _, err := ledger.ErasePast(keys, must(eras.Known(k.Genesis, keys))); err == nil {
+		if _, err := home.At(keys, "").ErasePast(must(eras.Known(k.Genesis, keys))); err == nil {
 			k.t.Error("it reports that no old secret is left")
 		}
 	})

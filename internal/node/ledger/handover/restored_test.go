@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/node/ledger"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/ceremony"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/reset"
 	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
@@ -42,10 +42,10 @@ func loseAllAfter(t *testing.T, n *bubble.Network, h *bubble.Handover) (publishe
 // resetRestored requires the replicas to serve again, after a loss that some keepers sign.
 // If they come in several groups, the plan must be refused until the last has signed.
 func resetRestored(t *testing.T, g, seating *genesis.Genesis, replicas []*bubble.Node, keepers ...[]*bubble.Node) (next *genesis.Genesis) {
-	var stopped []*ledger.Stopped
+	var stopped []*ceremony.Stopped
 	var reports []reset.Report
 	for _, node := range replicas {
-		s := must(ledger.OpenStopped(g, node.KeysDir, node.DataDir, slog.New(slog.DiscardHandler)))
+		s := must(ceremony.OpenStopped(g, node.KeysDir, node.DataDir, slog.New(slog.DiscardHandler)))
 		report, err := s.Report(true)
 		if err != nil {
 			t.Fatalf("the floor of %s: %v", node.Name, err)
@@ -56,7 +56,7 @@ func resetRestored(t *testing.T, g, seating *genesis.Genesis, replicas []*bubble
 	verdict := must(plan.Judge(g))
 	time.Sleep(reset.LongestRefusal)
 	for _, group := range keepers {
-		if _, err := stopped[0].Apply(plan, ledger.Consent{Loss: true}); !errors.Is(err, era.ErrUnsigned) {
+		if _, err := stopped[0].Apply(plan, ceremony.Consent{Loss: true}); !errors.Is(err, era.ErrUnsigned) {
 			t.Fatalf("with %d signatures, applying gives %v", len(plan.Keepers), err)
 		}
 		for _, node := range group {
@@ -64,7 +64,7 @@ func resetRestored(t *testing.T, g, seating *genesis.Genesis, replicas []*bubble
 		}
 	}
 	for i, s := range stopped {
-		must(s.Apply(plan, ledger.Consent{Loss: true}))
+		must(s.Apply(plan, ceremony.Consent{Loss: true}))
 		replicas[i].Start()
 	}
 	time.Sleep(20 * time.Second)

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/node/ledger"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/ceremony"
 )
 
 // dateBack does to a copy what tools do that keep files' times.
@@ -83,7 +83,7 @@ func (k *crew) lose() (applyAgain func(*bubble.Node), oldData string) {
 	k.renewOffline(k.Replicas)
 	start(k.Replicas...)
 	time.Sleep(30 * time.Second) // for the operators' new keys
-	return func(node *bubble.Node) { must(k.stopped(node).Apply(plan, ledger.Consent{Loss: true})) }, oldData
+	return func(node *bubble.Node) { must(k.stopped(node).Apply(plan, ceremony.Consent{Loss: true})) }, oldData
 }
 
 func TestApplyingAPastLossAgainMakesNoEmptyDiskSound(t *testing.T) {

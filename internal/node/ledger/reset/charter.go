@@ -10,6 +10,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/beacon"
 	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 	"github.com/quorumglass/quorumglass/internal/protocol/wire"
 )
@@ -70,4 +71,21 @@ func (p Plan) Command(v Verdict) *rulespb.Charter {
 		signatures = append(signatures, &api.Era_Signature{Keeper: signed.Key, Signature: signed.Signature})
 	}
 	return &rulespb.Charter{Era: era.Signed(v.Next.Charter(), signatures...), Records: p.Records}
+}
+
+// LastNumber bounds the numbers that polls and rolls have had since the last loss. Each took a leaf, and they count on from
+// that loss's time. If it was dated ahead, the clock has yet to pass them. The cap keeps a false floor from putting a reset off.
+func LastNumber(known *era.Chain, reports []Report) (last int64) {
+	lossMs, most := known.LossMs(known.Present()), rules.MaxCharterLead.Milliseconds()
+	if !slices.ContainsFunc(reports, func(r Report) bool { return !r.Restored }) {
+		return lossMs + most // no floor tells
+	}
+	for _, e := range known.All() {
+		for _, report := range reports {
+			if e.TimeMs() == lossMs {
+				last = max(last, lossMs+min(report.Floor.Size-int64(e.FirstLeaf()), most))
+			}
+		}
+	}
+	return last
 }

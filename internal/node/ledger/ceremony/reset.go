@@ -1,4 +1,4 @@
-package ledger
+package ceremony
 
 import (
 	"cmp"
@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -17,10 +16,10 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger/eras"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/home"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/merklelog"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/reset"
-	"github.com/quorumglass/quorumglass/internal/node/ledger/restored"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/state"
 	"github.com/quorumglass/quorumglass/internal/protocol/authority"
 	"github.com/quorumglass/quorumglass/internal/protocol/era"
@@ -32,32 +31,29 @@ import (
 // Stopped is the folders of a replica that is not running. Its methods are the
 // three steps of a reset, which package reset explains.
 type Stopped struct {
-	genesis          *genesis.Genesis
-	keysDir, dataDir string
-	key              ed25519.PrivateKey
-	log              *slog.Logger
+	genesis *genesis.Genesis
+	home    home.Home
+	key     ed25519.PrivateKey
+	log     *slog.Logger
 }
 
 // OpenStopped fails if the replica is running.
 func OpenStopped(g *genesis.Genesis, keysDir, dataDir string, log *slog.Logger) (*Stopped, error) {
-	key, err := keyfile.Read(filepath.Join(keysDir, identityFile))
+	h := home.At(keysDir, dataDir)
+	key, err := h.Identity()
 	if err != nil {
-		return nil, fmt.Errorf("reading the replica's keys: %w", err)
+		return nil, err
 	}
-	return &Stopped{g, keysDir, dataDir, key, log}, replica.CheckStopped(dataDir)
-}
-
-func (s *Stopped) folders() restored.Folders {
-	return restored.Folders{Keys: s.keysDir, Data: s.dataDir}
+	return &Stopped{g, h, key, log}, replica.CheckStopped(dataDir)
 }
 
 // lock also keeps a running replica's floor from a step that was given the wrong data folder.
 func (s *Stopped) lock() (book *eras.Book, unlock func(), err error) {
-	if unlock, err = lockKeys(s.keysDir); err != nil {
+	if unlock, err = s.home.Lock(); err != nil {
 		return nil, nil, err
 	}
-	if book, err = openBook(s.genesis, s.folders(), keyfile.Public(s.key)); err == nil {
-		err = s.folders().Note()
+	if book, err = s.home.OpenBook(s.genesis, keyfile.Public(s.key)); err == nil {
+		err = s.home.Marks().Note()
 	}
 	if err != nil {
 		unlock()
@@ -67,19 +63,19 @@ func (s *Stopped) lock() (book *eras.Book, unlock func(), err error) {
 
 // settings are those of the replica in the next era. If it is new there, its data folder may be its predecessor's.
 func (s *Stopped) settings(known *era.Chain, next *genesis.Genesis) (replica.Config, error) {
-	settings := replicaConfig(next, s.dataDir, s.key)
+	settings := s.home.ReplicaConfig(next, s.key)
 	settings.Network, settings.Logger, settings.History = s.genesis.ID(), s.log, state.History{}
 	settings.Inherits = known.Present().Network.Roster().Seat(settings.Identity) < 0
 	for _, other := range known.All() {
-		settings.OtherEras = append(settings.OtherEras, signersOf(other.Network))
+		settings.OtherEras = append(settings.OtherEras, home.SignersOf(other.Network))
 	}
-	_, err := loadSecrets(s.keysDir, next)
+	_, err := s.home.Secrets(next)
 	return settings, err
 }
 
 // readFloor takes a damaged floor for none.
 func (s *Stopped) readFloor() (floor.Contents, error) {
-	found, err := floor.ReadAll(s.keysDir)
+	found, err := floor.ReadAll(s.home.Marks().Keys)
 	if errors.Is(err, floor.ErrDamaged) {
 		return floor.Contents{}, nil
 	}
@@ -102,14 +98,14 @@ func (s *Stopped) Report(fromCopy bool) (reset.Report, error) {
 		seat = known.Present().Network.Roster().Seat(keyfile.Public(s.key))
 	}
 	if seat < 0 {
-		return reset.Report{}, errNoSeat(book.Own(), filepath.Join(s.keysDir, identityFile))
+		return reset.Report{}, s.home.NoSeat(book.Own(), home.IdentityFile)
 	}
 	found, err := s.readFloor()
 	report := reset.Report{
 		Era: own[:], Replica: seat + 1, Floor: reset.HeadOf(found.Head), Refusals: found.Refusals,
-		Restored: fromCopy || found.Head.N == 0 || s.folders().Marked(), Made: time.Now().UTC(), Records: known.Records(),
+		Restored: fromCopy || found.Head.N == 0 || s.home.Marks().Marked(), Made: time.Now().UTC(), Records: known.Records(),
 	}
-	if file, err := os.Stat(filepath.Join(s.keysDir, floor.Name)); isUnread(err) {
+	if file, err := os.Stat(s.home.Path(floor.Name)); home.IsUnread(err) {
 		return reset.Report{}, err
 	} else if err == nil && file.ModTime().Before(report.Made) {
 		report.Ran = file.ModTime().UTC()
@@ -147,7 +143,7 @@ func (s *Stopped) Plan(reports []reset.Report, seating *genesis.Genesis) (reset.
 	verdict, err := plan.Weigh(s.genesis)
 	// Nobody could sign on from a charter of a loss that was logged, but that the keepers have given up.
 	if err == nil && (verdict.Loss != "" || seating != nil || copied.Summary().Era.LossMs > known.Present().TimeMs()) {
-		after := max(known.Present().TimeMs(), book.Own().Charter().GetTimeMs(), copied.Summary().Era.TimeMs, lastNumber(known, reports))
+		after := max(known.Present().TimeMs(), book.Own().Charter().GetTimeMs(), copied.Summary().Era.TimeMs, reset.LastNumber(known, reports))
 		fromCopy, chainErr := era.NewChain(copied.Network())
 		if chainErr != nil {
 			return plan, chainErr
@@ -159,23 +155,6 @@ func (s *Stopped) Plan(reports []reset.Report, seating *genesis.Genesis) (reset.
 	}
 	plan.Sign(s.genesis, s.key)
 	return plan, err
-}
-
-// lastNumber bounds the numbers that polls and rolls have had since the last loss. Each took a leaf, and they count on from
-// that loss's time. If it was dated ahead, the clock has yet to pass them. The cap keeps a false floor from putting a reset off.
-func lastNumber(known *era.Chain, reports []reset.Report) (last int64) {
-	lossMs, most := known.LossMs(known.Present()), rules.MaxCharterLead.Milliseconds()
-	if !slices.ContainsFunc(reports, func(r reset.Report) bool { return !r.Restored }) {
-		return lossMs + most // no floor tells
-	}
-	for _, e := range known.All() {
-		for _, report := range reports {
-			if e.TimeMs() == lossMs {
-				last = max(last, lossMs+min(report.Floor.Size-int64(e.FirstLeaf()), most))
-			}
-		}
-	}
-	return last
 }
 
 // latestSettings are the copy's, unless it is of an earlier era. Its boxes and gateways may then have been replaced since, for stolen keys.

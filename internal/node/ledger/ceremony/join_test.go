@@ -1,4 +1,4 @@
-package ledger
+package ceremony
 
 import (
 	"errors"
@@ -8,13 +8,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quorumglass/quorumglass/internal/node/ledger/home"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 func newFounder(t *testing.T, folder string, number int) Founder {
 	home := t.TempDir()
-	return Founder{folder, number, keyfile.Public(newKey()), filepath.Join(home, "keys"), filepath.Join(home, "data")}
+	return Founder{folder, number, keyfile.Public(NewKeys(1)[0]), filepath.Join(home, "keys"), filepath.Join(home, "data")}
 }
 
 func planForTwo(t *testing.T) (folder string) {
@@ -35,7 +36,7 @@ func TestAKeeperDealsToOneSetOfCards(t *testing.T) {
 
 	must(newFounder(t, folder, 2).Join())
 	_, err := victim.Join()
-	if err == nil || !strings.Contains(err.Error(), "dealt to other cards") || exists(filepath.Join(folder, "deal-1.json")) {
+	if err == nil || !strings.Contains(err.Error(), "dealt to other cards") || home.Exists(filepath.Join(folder, "deal-1.json")) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -50,7 +51,7 @@ func TestALostDataFolderIsNotFoundedAgain(t *testing.T) {
 		t.Fatal("with every file there, the founding has not finished")
 	}
 	must(0, os.RemoveAll(first.DataDir))
-	if _, err := first.Join(); !errors.Is(err, ErrFounded) || exists(first.DataDir) {
+	if _, err := first.Join(); !errors.Is(err, ErrFounded) || home.Exists(first.DataDir) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -64,7 +65,7 @@ func TestAFoundingLeavesNoCopyOfItsSeed(t *testing.T) {
 	left := filepath.Join(first.KeysDir, ".tmp-123")
 	must(0, os.Link(filepath.Join(first.KeysDir, seedFile), left))
 	must(second.Join())
-	if must(first.Join()).Genesis == nil || exists(left) {
+	if must(first.Join()).Genesis == nil || home.Exists(left) {
 		t.Error("the founding has not finished, or its seed is still there")
 	}
 }
@@ -72,7 +73,7 @@ func TestAFoundingLeavesNoCopyOfItsSeed(t *testing.T) {
 // The ids are compared after the last round, which has also stamped the data folder.
 func TestAFoundingStartsAgainAsTheRunbookSays(t *testing.T) {
 	t.Parallel()
-	runbook := must(os.ReadFile("../../../docs/runbook.md"))
+	runbook := must(os.ReadFile("../../../../docs/runbook.md"))
 	emptied := regexp.MustCompile(`start again with empty ([a-z ]+) folders`).FindSubmatch(runbook)
 	if emptied == nil {
 		t.Fatal("the runbook does not say how to start again")
@@ -92,4 +93,11 @@ func TestAFoundingStartsAgainAsTheRunbookSays(t *testing.T) {
 			}
 		}
 	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
 }

@@ -1,4 +1,4 @@
-package ledger
+package home
 
 import (
 	"bytes"
@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -24,43 +23,55 @@ import (
 
 // The secrets in a replica's keys folder. No other machine has either.
 const (
-	identityFile  = "identity.key"
-	beaconKeyFile = "beacon.key"
+	IdentityFile  = "identity.key"
+	BeaconKeyFile = "beacon.key"
 
 	sharePrefix = "QUORUMGLASS-BEACON-SHARE-1-"
 )
 
-type secrets struct {
-	identity ed25519.PrivateKey
-	beacon   *beacon.Share
+// Secrets are a replica's in one era.
+type Secrets struct {
+	Identity ed25519.PrivateKey
+	Beacon   *beacon.Share
 }
 
-// loadSecrets reads a keys folder, and checks it against the roster of g's era.
-func loadSecrets(dir string, g *genesis.Genesis) (secrets, error) {
-	identity, err := keyfile.Read(filepath.Join(dir, identityFile))
+// Identity reads the replica's key, which no era changes.
+func (h Home) Identity() (ed25519.PrivateKey, error) {
+	identity, err := keyfile.Read(h.Path(IdentityFile))
 	if err != nil {
-		return secrets{}, fmt.Errorf("reading the replica's keys: %w", err)
+		return nil, fmt.Errorf("reading the replica's keys: %w", err)
+	}
+	return identity, nil
+}
+
+// Secrets reads the keys folder, and checks it against the roster of g's era.
+func (h Home) Secrets(g *genesis.Genesis) (Secrets, error) {
+	identity, err := h.Identity()
+	if err != nil {
+		return Secrets{}, err
 	}
 	self := g.Roster().Seat(keyfile.Public(identity))
 	if self < 0 {
-		return secrets{}, errNoSeat(g, filepath.Join(dir, identityFile))
+		return Secrets{}, h.NoSeat(g, IdentityFile)
 	}
-	shares, err := readBeaconShares(dir)
+	shares, err := h.readBeaconShares()
 	for _, share := range shares {
 		if bytes.Equal(share.Public(), g.Replicas[self].BeaconKey) {
-			return secrets{identity: identity, beacon: share}, nil
+			return Secrets{Identity: identity, Beacon: share}, nil
 		}
 	}
 	if err != nil {
-		return secrets{}, fmt.Errorf("reading the replica's keys: %w", err)
+		return Secrets{}, fmt.Errorf("reading the replica's keys: %w", err)
 	}
 	if g.Charter() != nil {
-		return secrets{}, fmt.Errorf("%s lacks the replica's share of the beacon in era %s; restore it from the latest offline copy", dir, eras.Name(g.EraID()))
+		return Secrets{}, fmt.Errorf("%s lacks the replica's share of the beacon in era %s; restore it from the latest offline copy", h.keys, eras.Name(g.EraID()))
 	}
-	return secrets{}, errNoSeat(g, filepath.Join(dir, beaconKeyFile))
+	return Secrets{}, h.NoSeat(g, BeaconKeyFile)
 }
 
-func errNoSeat(g *genesis.Genesis, path string) error {
+// NoSeat is the error for a key, in a file of the keys folder, that is not in g's roster.
+func (h Home) NoSeat(g *genesis.Genesis, name string) error {
+	path := h.Path(name)
 	if g.Charter() != nil {
 		return fmt.Errorf("%s is not the key of any replica in era %s", path, eras.Name(g.EraID()))
 	}
@@ -68,8 +79,8 @@ func errNoSeat(g *genesis.Genesis, path string) error {
 }
 
 // readBeaconShares returns, by path, all that can be read. Each handover adds one, until the old are erased.
-func readBeaconShares(keysDir string) (_ map[string]*beacon.Share, faults error) {
-	entries, err := os.ReadDir(keysDir)
+func (h Home) readBeaconShares() (_ map[string]*beacon.Share, faults error) {
+	entries, err := os.ReadDir(h.keys)
 	if err != nil {
 		return nil, err
 	}
@@ -80,13 +91,13 @@ func readBeaconShares(keysDir string) (_ map[string]*beacon.Share, faults error)
 		}
 	}
 	if len(names) == 0 {
-		names = []string{beaconKeyFile} // for its error
+		names = []string{BeaconKeyFile} // for its error
 	}
 	shares := map[string]*beacon.Share{}
 	for _, name := range names {
-		path := filepath.Join(keysDir, name)
-		if share, err := readBeaconShare(path); isUnread(err) {
-			faults = errors.Join(err, faults) // first, where isUnread finds it
+		path := h.Path(name)
+		if share, err := readBeaconShare(path); IsUnread(err) {
+			faults = errors.Join(err, faults) // first, where IsUnread finds it
 		} else if err != nil {
 			faults = errors.Join(faults, err)
 		} else {
@@ -113,12 +124,14 @@ func readBeaconShare(path string) (*beacon.Share, error) {
 	return share, nil
 }
 
-func writeBeaconShare(path string, share *beacon.Share) error {
-	return durable.WriteFile(path, fmt.Appendf(nil, "%s%x\n", sharePrefix, share.Secret()), 0o600)
+// WriteBeaconShare keeps a share under a name that begins with "beacon" and ends with ".key".
+func (h Home) WriteBeaconShare(name string, share *beacon.Share) error {
+	return durable.WriteFile(h.Path(name), fmt.Appendf(nil, "%s%x\n", sharePrefix, share.Secret()), 0o600)
 }
 
-func erase(keysDir string, paths ...string) error {
-	if err := durable.Sweep(keysDir); err != nil { // a kill may have left a second name of a secret
+// Erase removes secrets from the keys folder for good.
+func (h Home) Erase(paths ...string) error {
+	if err := durable.Sweep(h.keys); err != nil { // a kill may have left a second name of a secret
 		return err
 	}
 	for _, path := range paths {
@@ -126,27 +139,27 @@ func erase(keysDir string, paths ...string) error {
 			return err
 		}
 	}
-	return durable.SyncDir(keysDir)
+	return durable.SyncDir(h.keys)
 }
 
 // ErasePast erases the secrets that served only before a chain's present era: old shares
 // of the beacon, and a leaver's identity. It returns their paths. The replica may be running.
-func ErasePast(keysDir string, chain *era.Chain) (paths []string, _ error) {
-	identityPath := filepath.Join(keysDir, identityFile)
-	shares, err := readBeaconShares(keysDir)
-	if isUnread(err) { // it may be an old one. One that is damaged gives nothing away
+func (h Home) ErasePast(chain *era.Chain) (paths []string, _ error) {
+	identityPath := h.Path(IdentityFile)
+	shares, err := h.readBeaconShares()
+	if IsUnread(err) { // it may be an old one. One that is damaged gives nothing away
 		return nil, err
 	}
 	identity, err := keyfile.Read(identityPath)
-	if !exists(identityPath) && len(shares) == 0 {
+	if !Exists(identityPath) && len(shares) == 0 {
 		return nil, nil // a leaver has finished before
 	} else if err != nil {
 		return nil, err
 	}
 	present := chain.Present().Network
-	var keep secrets
+	var keep Secrets
 	if present.Roster().Seat(keyfile.Public(identity)) >= 0 {
-		if keep, err = loadSecrets(keysDir, present); err != nil {
+		if keep, err = h.Secrets(present); err != nil {
 			return nil, err
 		}
 	}
@@ -158,31 +171,31 @@ func ErasePast(keysDir string, chain *era.Chain) (paths []string, _ error) {
 		}
 		hadSeat = true
 		for path, share := range shares {
-			inUse := keep.beacon != nil && bytes.Equal(share.Public(), keep.beacon.Public()) // a loss may keep the beacon
+			inUse := keep.Beacon != nil && bytes.Equal(share.Public(), keep.Beacon.Public()) // a loss may keep the beacon
 			if !inUse && bytes.Equal(share.Public(), past.Network.Replicas[seat].BeaconKey) {
 				paths = append(paths, path)
 				delete(shares, path)
 			}
 		}
 	}
-	if hadSeat && keep.identity == nil {
+	if hadSeat && keep.Identity == nil {
 		paths = append(paths, identityPath)
 	}
-	return paths, erase(keysDir, paths...)
+	return paths, h.Erase(paths...)
 }
 
 // lockPatience is how long a process that is ending has to let go of the keys folder.
 const lockPatience = time.Second
 
-// lockKeys keeps a second process away from the floor, whatever its data folder. It does
+// Lock keeps a second process away from the floor, whatever its data folder. It does
 // without the lock if that cannot be made: a full disk must not keep a replica down.
-func lockKeys(dir string) (unlock func(), err error) {
+func (h Home) Lock() (unlock func(), err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), lockPatience)
 	defer cancel()
-	unlock, err = lockfile.Lock(ctx, filepath.Join(dir, floor.Name))
+	unlock, err = lockfile.Lock(ctx, h.Path(floor.Name))
 	switch {
 	case errors.Is(err, context.DeadlineExceeded):
-		return nil, fmt.Errorf("%s is in use (is a replica running with it?)", dir)
+		return nil, fmt.Errorf("%s is in use (is a replica running with it?)", h.keys)
 	case err != nil:
 		return func() {}, nil
 	}

@@ -1,4 +1,4 @@
-package ledger
+package ceremony
 
 import (
 	"cmp"
@@ -10,12 +10,10 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/ledger/eras"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/handover"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/home"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
-
-// agreedFile, in the keys folder, has the charter of the last handover in whose ceremony the replica took part.
-const agreedFile = "handover.json"
 
 // JoinHandover is [Founder.Join] for a running network's next roster. It needs no replica to stop.
 // The Genesis of its progress is the network under the charter, which it writes into the folder.
@@ -59,15 +57,15 @@ func (f Founder) keeperIn(g *genesis.Genesis, plan handover.Paper) (ed25519.Publ
 		return nil, fmt.Errorf("the plan has replicas 1 to %d, and no replica %d", len(seats), f.Number)
 	}
 	has := 0 // the number of the replica whose keys these are
-	if identity, err := keyfile.Read(filepath.Join(f.KeysDir, identityFile)); err == nil {
+	if identity, err := keyfile.Read(f.home().Path(home.IdentityFile)); err == nil {
 		has = present.Roster().Seat(keyfile.Public(identity)) + 1
-	} else if isUnread(err) {
+	} else if home.IsUnread(err) {
 		return nil, err
 	}
 	switch seat := seats[f.Number-1]; {
 	case len(seat.GetKey()) > 0 && has != f.Number:
 		return nil, fmt.Errorf("replica %d stays, and %s does not have its key", f.Number, f.KeysDir)
-	case len(seat.GetKey()) == 0 && (has != 0 || exists(filepath.Join(f.KeysDir, floor.Name))):
+	case len(seat.GetKey()) == 0 && (has != 0 || f.home().Has(floor.Name)):
 		return nil, fmt.Errorf("replica %d is new, and needs a keys folder that no replica has used", f.Number)
 	case f.Keeper != nil:
 		return f.Keeper, nil
@@ -81,26 +79,17 @@ func (f Founder) keeperIn(g *genesis.Genesis, plan handover.Paper) (ed25519.Publ
 // agree leaves the replica able to say that it is ready for the charter.
 func (f Founder) agree(change handover.Change, identity ed25519.PrivateKey) error {
 	if change.BeginsAsFounder(keyfile.Public(identity)) {
-		if err := f.stamp(change.To, identity); err != nil {
+		if err := f.home().Stamp(change.To, identity); err != nil {
 			return err
 		}
 	}
 	path := filepath.Join(f.Folder, handover.CharterName)
-	if !exists(path) {
+	if !home.Exists(path) {
 		if err := change.Write(path); err != nil {
 			return err
 		}
 	} else if found, err := handover.Read(path); err != nil || found.ID() != change.ID() {
 		return cmp.Or(err, fmt.Errorf("%s is there already, and differs", path))
 	}
-	return change.Write(filepath.Join(f.KeysDir, agreedFile))
-}
-
-// readAgreed returns the handover that a keys folder's keeper has last joined.
-func readAgreed(g *genesis.Genesis, keysDir string) (handover.Change, error) {
-	paper, err := handover.Read(filepath.Join(keysDir, agreedFile))
-	if err != nil {
-		return handover.Change{}, err
-	}
-	return paper.Open(g)
+	return change.Write(f.home().Path(home.AgreedFile))
 }

@@ -1,4 +1,4 @@
-package ledger
+package ceremony
 
 import (
 	"bytes"
@@ -23,8 +23,8 @@ var (
 	ErrMayLose = errors.New("this plan may lose what was confirmed")
 	// ErrUnsignedState refuses a reset from a copy whose snapshot is gone.
 	ErrUnsignedState = errors.New("this plan's copy has no signed snapshot")
-
-	errFloorMoved = errors.New("the plan does not hold this replica's floor as it is now; make a new one")
+	// ErrFloorMoved refuses a plan that was made before the replica last signed.
+	ErrFloorMoved = errors.New("the plan does not hold this replica's floor as it is now; make a new one")
 )
 
 // A TooSoonError refuses a reset from a copy that would take a write whose refusal was signed.
@@ -67,7 +67,7 @@ func (s *Stopped) Apply(plan reset.Plan, consent Consent) (verdict reset.Verdict
 	if err != nil {
 		return verdict, err
 	}
-	a := application{Plan: plan, verdict: verdict, book: book, folders: s.folders()}
+	a := application{Plan: plan, verdict: verdict, book: book, folders: s.home.Marks()}
 	if a.settings, err = s.settings(known, verdict.Next); err != nil {
 		return verdict, err
 	}
@@ -105,7 +105,7 @@ func (c Consent) covers(plan reset.Plan, verdict reset.Verdict) error {
 func (a application) checkReport() error {
 	report, _ := a.ReportOf(a.settings.Identity)
 	if own := a.book.Own().EraID(); !bytes.Equal(report.Era, own[:]) || report.Floor != reset.HeadOf(a.floor.Head) || !report.Refusals.Covers(a.floor.Refusals) {
-		return errFloorMoved
+		return ErrFloorMoved
 	}
 	return nil
 }

@@ -1,4 +1,6 @@
-package ledger
+// Package ceremony is what keepers do to a replica's folders with their own commands: to found a network, to
+// join a handover, and to reset a ledger that has stopped. None of it needs a running replica.
+package ceremony
 
 import (
 	"cmp"
@@ -6,7 +8,7 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/home"
 	"github.com/quorumglass/quorumglass/internal/protocol/founding"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
@@ -30,7 +32,7 @@ func Plan(folder string, g *genesis.Genesis, addresses []string) error {
 		return err
 	}
 	path := filepath.Join(folder, planFile)
-	if exists(path) {
+	if home.Exists(path) {
 		return fmt.Errorf("%s is in the way: a network is founded only once", path)
 	}
 	if err := durable.MkdirAll(folder); err != nil {
@@ -96,20 +98,4 @@ func FoundFor(keepers []ed25519.PrivateKey, dir string, g *genesis.Genesis, addr
 	}
 	// Last, so that a folder with a genesis file is complete.
 	return durable.CreateFile(filepath.Join(dir, genesisFile), g.Marshal(), 0o644)
-}
-
-func replicaConfig(g *genesis.Genesis, dataDir string, identity ed25519.PrivateKey) replica.Config {
-	cfg := replica.Config{Dir: dataDir, Network: g.ID(), Era: g.EraID(), Identity: keyfile.Public(identity), Signers: g.Signers}
-	for _, r := range g.Replicas {
-		cfg.Members = append(cfg.Members, replica.Member{Identity: ed25519.PublicKey(r.Key), Address: r.Address})
-	}
-	return cfg
-}
-
-func signersOf(g *genesis.Genesis) replica.Era {
-	signers := replica.Era{ID: g.EraID(), Signers: g.Signers}
-	for _, r := range g.Replicas {
-		signers.Members = append(signers.Members, ed25519.PublicKey(r.Key))
-	}
-	return signers
 }

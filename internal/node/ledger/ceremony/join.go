@@ -1,4 +1,4 @@
-package ledger
+package ceremony
 
 import (
 	"bytes"
@@ -10,8 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
-	"github.com/quorumglass/quorumglass/internal/node/ledger/restored"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/home"
 	"github.com/quorumglass/quorumglass/internal/protocol/founding"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
@@ -40,6 +39,8 @@ type Founder struct {
 	KeysDir, DataDir string
 }
 
+func (f Founder) home() home.Home { return home.At(f.KeysDir, f.DataDir) }
+
 // Progress is how far a founding has come. The names are of files in its folder.
 type Progress struct {
 	// Plan is what the keeper is agreeing to.
@@ -59,7 +60,7 @@ func (f Founder) Join() (progress Progress, err error) {
 	if err != nil {
 		return progress, err
 	}
-	files := ceremonyFiles{seed: seedFile, dealt: dealtFile, share: beaconKeyFile}
+	files := ceremonyFiles{seed: seedFile, dealt: dealtFile, share: home.BeaconKeyFile}
 	g, identity, err := f.hold(&progress, files)
 	if g == nil || err != nil {
 		return progress, err
@@ -68,7 +69,7 @@ func (f Founder) Join() (progress Progress, err error) {
 		return progress, err
 	}
 	progress.Genesis = g
-	if err := f.stamp(g, identity); err != nil {
+	if err := f.home().Stamp(g, identity); err != nil {
 		return progress, err
 	}
 	return progress, f.eraseSeed(files)
@@ -88,7 +89,7 @@ func (f Founder) hold(progress *Progress, files ceremonyFiles) (*genesis.Genesis
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := placeOnce(filepath.Join(f.KeysDir, files.dealt), deal.Cards, 0o600); err != nil {
+	if err := placeOnce(f.home().Path(files.dealt), deal.Cards, 0o600); err != nil {
 		return nil, nil, fmt.Errorf("this replica has dealt to other cards, and cannot deal again: %w", err)
 	}
 	deals, err := exchange(f, progress, "deal", deal)
@@ -99,24 +100,24 @@ func (f Founder) hold(progress *Progress, files ceremonyFiles) (*genesis.Genesis
 	if err != nil {
 		return nil, nil, err
 	}
-	return g, identity, writeBeaconShare(filepath.Join(f.KeysDir, files.share), share)
+	return g, identity, f.home().WriteBeaconShare(files.share, share)
 }
 
 // party makes the replica's secrets, or finds those of an earlier round.
 func (f Founder) party(plan *genesis.Genesis, files ceremonyFiles) (*founding.Party, ed25519.PrivateKey, error) {
 	// Keys that have been through a handover may no longer have their founding's share.
-	finished := exists(filepath.Join(f.KeysDir, files.share)) || (files.share == beaconKeyFile && exists(filepath.Join(f.KeysDir, agreedFile)))
-	if finished && !exists(filepath.Join(f.KeysDir, files.seed)) {
+	finished := f.home().Has(files.share) || (files.share == home.BeaconKeyFile && f.home().Has(home.AgreedFile))
+	if finished && !f.home().Has(files.seed) {
 		return nil, nil, fmt.Errorf("%s: %w", f.KeysDir, ErrFounded)
 	}
 	if err := durable.MkdirAll(f.KeysDir); err != nil {
 		return nil, nil, err
 	}
-	identity, err := readOrGenerate(filepath.Join(f.KeysDir, identityFile))
+	identity, err := readOrGenerate(f.home().Path(home.IdentityFile))
 	if err != nil {
 		return nil, nil, err
 	}
-	seed, err := readOrGenerate(filepath.Join(f.KeysDir, files.seed))
+	seed, err := readOrGenerate(f.home().Path(files.seed))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -124,17 +125,9 @@ func (f Founder) party(plan *genesis.Genesis, files ceremonyFiles) (*founding.Pa
 	return party, identity, err
 }
 
-// stamp marks the data folder as one that has never promised anything.
-func (f Founder) stamp(g *genesis.Genesis, identity ed25519.PrivateKey) error {
-	if err := replica.Found(replicaConfig(g, f.DataDir, identity)); err != nil && !errors.Is(err, replica.ErrAlreadyFounded) {
-		return err
-	}
-	return restored.Folders{Keys: f.KeysDir, Data: f.DataDir}.NoteFounding()
-}
-
 // eraseSeed ends a ceremony. With the seed, the sealed values in the public deals could be opened, and the folder stamped again.
 func (f Founder) eraseSeed(files ceremonyFiles) error {
-	return erase(f.KeysDir, filepath.Join(f.KeysDir, files.seed), filepath.Join(f.KeysDir, files.dealt))
+	return f.home().Erase(f.home().Path(files.seed), f.home().Path(files.dealt))
 }
 
 // exchange writes this replica's file of a round, unless it is there, and returns
@@ -146,7 +139,7 @@ func exchange[T any](f Founder, progress *Progress, kind string, own T) ([]T, er
 		path := filepath.Join(f.Folder, name)
 		var err error
 		switch {
-		case exists(path):
+		case home.Exists(path):
 			err = readJSON(path, &all[i])
 		case i+1 == f.Number:
 			all[i], progress.Wrote = own, append(progress.Wrote, name)
@@ -164,19 +157,8 @@ func exchange[T any](f Founder, progress *Progress, kind string, own T) ([]T, er
 	return all, nil
 }
 
-// isUnread reports whether an error says that a file, which may be there, could not be read. Bad contents are another matter.
-func isUnread(err error) bool {
-	failed, ok := errors.AsType[*fs.PathError](err)
-	return ok && !errors.Is(failed, fs.ErrNotExist)
-}
-
-func exists(path string) bool {
-	_, err := os.Stat(path)
-	return !errors.Is(err, fs.ErrNotExist)
-}
-
 func readOrGenerate(path string) (ed25519.PrivateKey, error) {
-	if exists(path) {
+	if home.Exists(path) {
 		return keyfile.Read(path)
 	}
 	return keyfile.Generate(path)
@@ -184,7 +166,7 @@ func readOrGenerate(path string) (ed25519.PrivateKey, error) {
 
 // placeOnce creates a file, or checks that the one that is there is the same.
 func placeOnce(path string, data []byte, perm fs.FileMode) error {
-	if !exists(path) {
+	if !home.Exists(path) {
 		return durable.CreateFile(path, data, perm)
 	}
 	found, err := os.ReadFile(path)
