@@ -294,7 +294,7 @@ func TestOpenBoxedPollsSurviveARestartAndASnapshot(t *testing.T) {
 		restart(i)
 	}
 	var rows []*api.Row
-	for serial := range uint32(rowsPage + 200) {
+	for serial := range uint32(evidence.RowsOfAFullPage + 200) {
 		rows = append(rows, p.row(serial, 0))
 	}
 	for some := range slices.Chunk(rows, 100) {

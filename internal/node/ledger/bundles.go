@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/reads"
 	"github.com/quorumglass/quorumglass/internal/protocol/authority"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
@@ -39,7 +40,7 @@ func (n *node) screen(ctx context.Context, command *rulespb.Command) (*api.Outco
 	if err != nil {
 		return nil, err
 	}
-	return lookUp(ctx, n, func() (*api.Outcome, bool, error) {
+	return reads.LookUp(ctx, n.reads, func() (*api.Outcome, bool, error) {
 		outcome, err := n.state.Check(ctx, command, n.replica.Now())
 		if outcome == nil && err == nil {
 			err = n.checker.Check([]*rulespb.Command{command}, n.state)[0]
@@ -109,7 +110,7 @@ func (n *node) proposeInTurn(ctx context.Context, command *rulespb.Command) (res
 }
 
 func (n *node) checkCommand(ctx context.Context, command *rulespb.Command) error {
-	_, err := lookUp(ctx, n, func() (*api.Outcome, bool, error) {
+	_, err := reads.LookUp(ctx, n.reads, func() (*api.Outcome, bool, error) {
 		outcome, err := n.state.Check(ctx, command, n.replica.Now())
 		return outcome, err == nil, err
 	})

@@ -82,7 +82,7 @@ func (n *node) proofOf(ctx context.Context, record *api.Job, member int, w *api.
 		return n.verifier.Anchor(ctx, record, member, attachment)
 	}
 	give := w.GetGiveShare()
-	return n.verifier.Share(ctx, record, n.totalOf, member, len(give.AnchorHash) > 0, bfv.Share{Value: give.Value, Proof: attachment})
+	return n.verifier.Share(ctx, record, n.blobs.Total, member, len(give.AnchorHash) > 0, bfv.Share{Value: give.Value, Proof: attachment})
 }
 
 // errMovedOn means that a job wants no more of a kind of work.

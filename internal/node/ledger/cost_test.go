@@ -22,6 +22,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/cost"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
@@ -240,26 +241,26 @@ func TestCostlyReadsAreChargedAndWaitTheirTurn(t *testing.T) {
 	}
 
 	long := &api.GetQuoteRequest{Spec: &api.JobSpec{Registrar: make([]byte, 100<<10)}}
-	if owed, _ := meter(c.ctx, 1, asking(n.GetQuote, long)); owed < 800<<10 {
+	if owed, _ := meter(c.ctx, 1, asking(n.reads.GetQuote, long)); owed < 800<<10 {
 		t.Errorf("the quote of a long request was charged %d", owed)
 	}
 	for name, read := range map[string]struct {
 		call  func(context.Context) error
 		least int
 	}{
-		"a list that matches nothing": {asking(n.ListJobs, &api.ListJobsRequest{Operator: member, Requester: nobody}), ended * perKey},
-		"operators":                   {asking(n.ListOperators, new(api.ListOperatorsRequest)), 3 * perKey},
-		"summed slices":               {asking(n.GetSlices, &api.GetSlicesRequest{Job: p.job.Id, Members: []uint32{1}}), dealings / readsPerByte},
-		"dealt slices":                {asking(n.GetSlices, &api.GetSlicesRequest{Job: p.job.Id, Members: []uint32{1}, Dealt: true}), dealings / readsPerByte},
-		"fates":                       {asking(n.GetFates, &api.GetFatesRequest{Job: p.job.Id, Serials: make([]uint32, intake.MaxRows)}), intake.MaxRows * perRowProof},
-		"epochs":                      {asking(n.GetOperator, &api.GetOperatorRequest{Identity: member, WithProof: true, Epochs: make([]uint64, 256)}), 256 * perKey},
-		"a quote":                     {asking(n.GetQuote, &api.GetQuoteRequest{Spec: spec}), perQuote},
-		"a request for a poll":        {asking(n.Submit, c.signed(c.treasury, &api.Write{Action: &api.Write_Request{Request: spec}}, nil)), perQuote},
-		"a revocation sent again":     {asking(n.Submit, revocation), rules.MaxRevoked * perKey},
+		"a list that matches nothing": {asking(n.reads.ListJobs, &api.ListJobsRequest{Operator: member, Requester: nobody}), ended * cost.PerKey},
+		"operators":                   {asking(n.reads.ListOperators, new(api.ListOperatorsRequest)), 3 * cost.PerKey},
+		"summed slices":               {asking(n.reads.GetSlices, &api.GetSlicesRequest{Job: p.job.Id, Members: []uint32{1}}), dealings / cost.ReadsPerByte},
+		"dealt slices":                {asking(n.reads.GetSlices, &api.GetSlicesRequest{Job: p.job.Id, Members: []uint32{1}, Dealt: true}), dealings / cost.ReadsPerByte},
+		"fates":                       {asking(n.reads.GetFates, &api.GetFatesRequest{Job: p.job.Id, Serials: make([]uint32, intake.MaxRows)}), intake.MaxRows * cost.PerRowProof},
+		"epochs":                      {asking(n.reads.GetOperator, &api.GetOperatorRequest{Identity: member, WithProof: true, Epochs: make([]uint64, 256)}), 256 * cost.PerKey},
+		"a quote":                     {asking(n.reads.GetQuote, &api.GetQuoteRequest{Spec: spec}), cost.PerQuote},
+		"a request for a poll":        {asking(n.Submit, c.signed(c.treasury, &api.Write{Action: &api.Write_Request{Request: spec}}, nil)), cost.PerQuote},
+		"a revocation sent again":     {asking(n.Submit, revocation), rules.MaxRevoked * cost.PerKey},
 		"a watch from the beginning": {func(ctx context.Context) error {
 			s := &watchStream{node: n, keepalive: time.Hour, spoke: time.Now(), request: &api.WatchJobsRequest{Operator: nobody}, position: n.state.Hub().Position()}
 			return s.finalSince(ctx, 1, 0, func(uint64) error { return nil })
-		}, ended * perKey},
+		}, ended * cost.PerKey},
 	} {
 		brief, cancel := context.WithTimeout(c.ctx, 200*time.Millisecond)
 		if _, err := meter(brief, 0, read.call); err == nil {
@@ -277,7 +278,7 @@ func TestAWatchAmongManyPollsWaitsItsTurn(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, nil)
 	c.register(3)
-	inParallel(t, limit.PerRequest/perOpenJob+1, 32, func(int) error {
+	inParallel(t, limit.PerRequest/cost.PerOpenJob+1, 32, func(int) error {
 		spec := c.spec(c.now().Add(time.Hour))
 		spec.KeygenWindowMs = time.Hour.Milliseconds()
 		_, err := c.submit(c.signed(c.treasury, &api.Write{Action: &api.Write_Request{Request: spec}}, nil))
@@ -302,7 +303,7 @@ func asking[Request, Response any](procedure func(context.Context, Request) (Res
 // A watch's pass over history is made in pieces, which must leave nothing out.
 func TestAWatchThatResumesFromLongAgoMissesNothing(t *testing.T) {
 	t.Parallel()
-	const ended = 3 * shortScan
+	const ended = 3 * cost.ShortScan
 	c := newCluster(t, 1, nil)
 	member := keyfile.Public(c.register(3)[0].key)
 	c.requestAndCancel(ended)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/reads"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -116,7 +117,7 @@ func TestAPageOfBatchesEndsAtItsBytes(t *testing.T) {
 	}
 	c.upgrade()
 	n, _ := c.takeOver(0)
-	list, leaves, err := n.state.ListBatches(&api.ListBatchesRequest{Job: p.job.Id}, maxBatchesPage, 1)
+	list, leaves, err := n.state.ListBatches(&api.ListBatchesRequest{Job: p.job.Id}, reads.MaxBatchesPage, 1)
 	if err != nil || len(list.Batches) != 1 || len(leaves) != 1 {
 		t.Errorf("a page of one byte has %d batches (%v)", len(leaves), err)
 	}

@@ -88,7 +88,7 @@ func (n *node) draw(ctx context.Context) {
 // step does what can be done now, and returns a channel that is ready when there may be more.
 func (d *drawer) step(ctx context.Context) (again <-chan struct{}) {
 	// In this order, no job is taken for drawn that was only not yet requested.
-	newest, cosigned := d.state.Summary().Jobs, d.cosigning.latest.Load()
+	newest, cosigned := d.state.Summary().Jobs, d.prover.Latest()
 	waiting := d.state.AwaitingBeacon()
 	d.tell(d.table.Update(waiting, newest, cosigned.Size))
 	if len(waiting) == 0 {
@@ -102,7 +102,7 @@ func (d *drawer) step(ctx context.Context) (again <-chan struct{}) {
 		d.proposeDraws(ctx, waiting, status.Leader)
 	}
 	if !worked {
-		return cosigned.replaced
+		return cosigned.Replaced
 	}
 	now := make(chan struct{})
 	close(now)

@@ -90,7 +90,7 @@ func (n *node) beginEras(ctx context.Context) error {
 	}
 	tick := time.Tick(touchInterval)
 	for {
-		cosigned := n.cosigning.latest.Load().replaced
+		cosigned := n.prover.Latest().Replaced
 		if err := n.recordEra(); err != nil {
 			return n.parting.passOn(ctx, n.dialer, err)
 		}
@@ -128,9 +128,9 @@ func (n *node) proposeLoss(ctx context.Context) {
 // recordEra takes the record of the log's last charter, if that is new and has been cosigned.
 // The same checkpoint proves any earlier charter that was logged, but never cosigned in its own era.
 func (n *node) recordEra() error {
-	inForce, latest := n.state.Summary().Era, n.cosigning.latest.Load()
+	inForce, latest := n.state.Summary().Era, n.prover.Latest()
 	isNew := inForce.TimeMs > n.genesis.Charter().GetTimeMs() || (inForce.ID == n.scope.Era && n.eras.Pending() != nil)
-	if !isNew || !latest.covers(inForce.Leaves[0]+1) {
+	if !isNew || !latest.Covers(inForce.Leaves[0]+1) {
 		return nil
 	}
 	proof, err := n.state.Prove(latest.Cosigned, inForce.Leaves...)

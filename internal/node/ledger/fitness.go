@@ -11,6 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/cosign"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/state"
 )
 
@@ -93,7 +94,7 @@ func (n *node) expectGrounds(refusals floor.Refusals) {
 // call, and may answer from that.
 func (n *node) catchUp(ctx context.Context) error {
 	if err := n.replica.Barrier(ctx); err != nil {
-		return named(err)
+		return replica.Named(err)
 	}
 	return n.vouch(ctx)
 }
@@ -110,7 +111,7 @@ func (n *node) vouch(ctx context.Context) error {
 		return n.unfit()
 	}
 	n.standing.offFloor.Store(nil)
-	if _, err := n.awaitCosigned(ctx, uint64(head.N)); err != nil {
+	if _, err := n.prover.Await(ctx, uint64(head.N)); err != nil {
 		return cmp.Or(n.unfit(), err)
 	}
 	// Whoever is shown a checkpoint of a new era must be able to get its record.

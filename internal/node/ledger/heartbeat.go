@@ -52,7 +52,7 @@ func (n *node) heartbeat(ctx context.Context, w *rulespb.Write) (*api.Outcome, e
 	n.presence.Hear(w.Signer, w.Write.GetHeartbeat().GetLatestEdition(), time.Now())
 	if outcome == nil {
 		if outcome, err = n.commit(ctx, w); err == nil {
-			_, err = n.presentCheckpoint(ctx)
+			_, err = n.prover.Present(ctx)
 		}
 		return outcome, err
 	}

@@ -27,3 +27,7 @@ func unlessOutpaced[Request, Response any](ctx context.Context, n *node, serve f
 	}
 	return response, err
 }
+
+func (p procedures) GetFates(ctx context.Context, request *api.GetFatesRequest) (*api.GetFatesResponse, error) {
+	return unlessOutpaced(ctx, p.node, p.Service.GetFates, request)
+}

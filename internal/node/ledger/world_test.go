@@ -27,6 +27,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/home"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/reads"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
@@ -474,7 +475,7 @@ func (w *world) events(proof *api.LogProof) (events []*api.Event) {
 func (w *world) wholeLog(replica int) (events []*api.Event) {
 	w.t.Helper()
 	for {
-		page := must(w.client.GetLeaves(w.at(replica), &api.GetLeavesRequest{From: uint64(len(events)), Limit: maxLeavesPage})).Proof
+		page := must(w.client.GetLeaves(w.at(replica), &api.GetLeavesRequest{From: uint64(len(events)), Limit: reads.MaxLeavesPage})).Proof
 		if len(page.Leaves) == 0 {
 			return events
 		}

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/blob"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peer"
@@ -45,3 +46,15 @@ var (
 	// ErrSuperseded means that another process has taken over this identity.
 	ErrSuperseded = peer.ErrSuperseded
 )
+
+// Named gives a call's error its name in the API. Any without one is sent as Unavailable.
+func Named(err error) error {
+	switch {
+	case errors.Is(err, ErrOverloaded):
+		return api.Refuse(api.Reason_REASON_OVERLOADED, "%v; try again in 1 s", err)
+	case errors.Is(err, ErrTooLarge):
+		return api.Refuse(api.Reason_REASON_TOO_LARGE, "%v", err)
+	default:
+		return err
+	}
+}

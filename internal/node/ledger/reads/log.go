@@ -1,0 +1,102 @@
+package reads
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/cost"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/state"
+)
+
+// followKeepalive lets a follower miss two before a second has passed.
+const followKeepalive = 300 * time.Millisecond
+
+// runBudget holds some seconds of the busiest log, and runGrowth is about how many times its encoding a run takes in memory.
+const runBudget, runGrowth = 16 << 20, 4
+
+// runSize is where a run ends, with more to follow, and runLinger how long one is kept for other followers.
+const runSize, runLinger = 256 << 10, time.Second
+
+// runOfLog reads and proves the next leaves once for all who are level with the log. They must not be changed.
+func (s *Service) runOfLog(ctx context.Context, under state.Cosigned, from uint64) (*api.FollowLogResponse, error) {
+	return limit.InTurn(ctx, func() (*api.FollowLogResponse, error) {
+		return s.logRuns.Get(ctx, [2]uint64{from, under.Size}, func() (*api.FollowLogResponse, int, error) {
+			run, err := s.state.Follow(under, from, runSize)
+			return run, runGrowth * proto.Size(run), err
+		})
+	})
+}
+
+// FollowLog needs no barrier: all that it sends is cosigned, and a follower finds out from the others if it lags.
+func (s *Service) FollowLog(ctx context.Context, request *api.FollowLogRequest, stream *connect.ServerStream[api.FollowLogResponse]) error {
+	next := request.From
+	_, err := LookUp(ctx, s, func() (any, bool, error) {
+		if size := s.state.Summary().Head.GetSize(); next > size {
+			return nil, false, api.Refuse(api.Reason_REASON_NOT_FOUND, "the log has only %d leaves", size)
+		}
+		return nil, true, nil
+	})
+	if err := cmp.Or(err, limit.Reserve(ctx, runSize)); err != nil {
+		return err
+	}
+	quiet := time.NewTimer(0)
+	defer quiet.Stop()
+	for {
+		response, latest := new(api.FollowLogResponse), s.prover.Latest()
+		if latest.Covers(next + 1) {
+			response, err = s.runOfLog(ctx, latest.Cosigned, next)
+		} else {
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-latest.Replaced:
+				continue
+			case <-quiet.C:
+			}
+		}
+		if err := cmp.Or(err, s.replica.Unfit()); err != nil {
+			return err
+		}
+		sent := len(response.Proof.GetLeaves())
+		limit.Work(ctx, cost.PerMessage+cost.PerKey*sent)
+		if err := stream.Send(response); err != nil {
+			return err
+		}
+		next += uint64(sent)
+		quiet.Reset(followKeepalive)
+	}
+}
+
+func (s *Service) GetCheckpoint(ctx context.Context, request *api.GetCheckpointRequest) (*api.GetCheckpointResponse, error) {
+	if err := s.replica.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	cosigned, err := s.prover.Present(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response, err := s.state.Checkpoint(cosigned, request)
+	if err != nil {
+		return nil, err
+	}
+	lossMs := s.state.Summary().Era.LossMs
+	response.WasReset = request.ResetWithinMs > 0 && lossMs != 0 && s.replica.Now().UnixMilli()-lossMs <= request.ResetWithinMs
+	return response, nil
+}
+
+func (s *Service) GetLeaves(ctx context.Context, request *api.GetLeavesRequest) (*api.GetLeavesResponse, error) {
+	return page(ctx, s, func() (*api.GetLeavesResponse, error) {
+		cosigned, err := s.prover.Present(ctx)
+		if err != nil {
+			return nil, err
+		}
+		proof, err := s.state.Leaves(cosigned, request.From, pageLimit(request.Limit, MaxLeavesPage), pageBytes)
+		return &api.GetLeavesResponse{Proof: proof}, err
+	})
+}
