@@ -111,10 +111,10 @@ func Judge(err error) verdict {
 	if errors.Is(err, organiser.ErrClosed) {
 		err = api.Refuse(api.Reason_REASON_TOO_LATE, "the poll has closed")
 	}
-	v := verdict{Error: display.Plain(err.Error()), Code: ExitError}
+	v := verdict{Error: oneLine(err.Error()), Code: ExitError}
 	reason := api.ReasonOf(err)
 	if refusal, ok := errors.AsType[*api.Refusal](err); ok {
-		v.Error = display.Plain(strings.Replace(err.Error(), refusal.GetMessage(), organiser.InOurWords(refusal.GetMessage()), 1))
+		v.Error = oneLine(strings.Replace(err.Error(), refusal.GetMessage(), organiser.InOurWords(refusal.GetMessage()), 1))
 		// The other reasons' names mean something to a person.
 		v.Error = strings.Replace(v.Error, api.Reason_REASON_INVALID_JOB.Name(), "the poll cannot be run as asked", 1)
 	}
@@ -175,3 +175,6 @@ func (v verdict) WriteText(w io.Writer) {
 
 // secrets finds a pass or a secret key that was given in the wrong place. Errors end up in logs and in reports of bugs.
 var secrets = regexp.MustCompile(`(qg[23]|QUORUMGLASS-SECRET-KEY-1-)[\w-]{60,}`)
+
+// oneLine makes an error safe to show. Errors that were joined come on lines of their own.
+func oneLine(text string) string { return display.Plain(strings.ReplaceAll(text, "\n", "; ")) }

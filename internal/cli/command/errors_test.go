@@ -1,6 +1,7 @@
 package command
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -21,5 +22,11 @@ func TestAFailedPollSaysIfVotersMayHaveBeenShutOut(t *testing.T) {
 		if v, want := Judge(&client.FailedError{Job: job}), troubles != nil; strings.Contains(v.Error, "shut out") != want || (v.ShutOut != nil) != want {
 			t.Errorf("with the troubles %v, got %+v", troubles, v)
 		}
+	}
+}
+
+func TestJoinedErrorsAreShownOnOneLine(t *testing.T) {
+	if v := Judge(errors.Join(errors.New("replica 1: down"), errors.New("replica 2: down"))); v.Error != "replica 1: down; replica 2: down" {
+		t.Errorf("it says %q", v.Error)
 	}
 }

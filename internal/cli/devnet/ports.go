@@ -1,7 +1,9 @@
 package devnet
 
 import (
+	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net"
 	"runtime"
@@ -12,19 +14,26 @@ import (
 // connections, one of which could take a node's port while it is restarting.
 const lastPort = 32767
 
+// portsNeeded is enough for the networks that the commands start.
+const portsNeeded = 200
+
 // FreePorts returns a Config.Address that gives out host's free ports from first up.
+// Whoever begins near lastPort, or beyond it, has chosen to run that risk.
 func FreePorts(host string, first int) func(*Node) (string, error) {
-	port := first
+	port, last := first, lastPort
+	if first > lastPort-portsNeeded {
+		last = math.MaxUint16
+	}
 	return func(*Node) (string, error) {
-		var err error
-		for ; port <= lastPort; port++ {
+		err := errors.New("choose a lower one")
+		for ; port <= last; port++ {
 			var listener net.Listener
 			if listener, err = net.Listen("tcp", net.JoinHostPort(host, strconv.Itoa(port))); err == nil {
 				port++
 				return listener.Addr().String(), listener.Close()
 			}
 		}
-		return "", fmt.Errorf("no free port on %s from %d to %d: %v", host, first, lastPort, err)
+		return "", fmt.Errorf("no free port on %s from %d to %d: %v", host, first, last, err)
 	}
 }
 
