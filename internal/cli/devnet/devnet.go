@@ -160,6 +160,8 @@ func (n *Network) found(config Config) ([]*Node, error) {
 		"--fund", fmt.Sprintf("%x=%d", keyfile.Public(treasury), TreasuryFunds)}
 	// Tests and workloads force timeouts with short windows, and have few operators. FoundFlags can raise these.
 	args = append(args, "--min-window", records.MinWindow.String(), "--min-committee=0", "--min-stake=1", "--stake-delay=0")
+	// One machine has every key, so more than a majority would only let fewer be down.
+	args = append(args, fmt.Sprint("--signers=", genesis.Majority(config.Ledgers)))
 	pocketMoney := uint64(1_000_000) // for an operator's charges
 	if !config.Priced {
 		args, pocketMoney = append(args, nominalPrices...), 0

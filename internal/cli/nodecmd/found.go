@@ -89,11 +89,14 @@ func safeSigners(keepers int) (int, error) {
 	return 2*keepers/3 + 1, nil
 }
 
-// foundAlone leaves the signers at a majority by default. One party holds every key, so more would only let fewer be down.
 func foundAlone(w io.Writer, folder string, g *genesis.Genesis, replicas, shardLists []string) error {
 	shards, err := parseShards(shardLists)
 	if err != nil {
 		return err
+	}
+	// From four up, one break-in cannot fork the ledger. Three cannot have that and spare one, so they keep a majority.
+	if g.Signers == 0 && len(replicas) > 3 {
+		g.Signers, _ = safeSigners(len(replicas)) // it fails only for three
 	}
 	if err := keeper.Found(folder, g, replicas, shards); err != nil {
 		return err
@@ -136,7 +139,7 @@ func planningCommand(cmd *cobra.Command, run func(w io.Writer, folder string, g 
 	flags.StringVar(&g.Name, "name", g.Name, "the network's name")
 	flags.StringVar(&g.Profile, "profile", g.Profile, "standard, or toy, which is insecure")
 	flags.StringSliceVar(&replicas, "replica", nil, "a replica's host:port; give 1 to 7")
-	flags.IntVar(&g.Signers, "signers", 0, "how many replicas must agree (default more than two thirds for a plan, and a majority if founded alone)")
+	flags.IntVar(&g.Signers, "signers", 0, "how many replicas must agree (default more than two thirds, or 2 of 3 if founded alone)")
 	flags.StringArrayVar(&gateways, "gateway", nil, "a gateway, as `KEY,URL`: its public key, and its https URL for voters")
 	// Lets a network run on one machine or a private network; there is no gain to measure. Off, because anyone
 	// on the way to an http URL could change the voting page. Turn it on only for such a network. No journal entry.

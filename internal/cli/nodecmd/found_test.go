@@ -53,6 +53,9 @@ func TestNoOneKeeperCanForkByDefault(t *testing.T) {
 		if g, err := founded(t, "plan", keepers); err != nil || g.Signers != want {
 			t.Errorf("%d keepers got %d signers, and %v", keepers, g.Signers, err)
 		}
+		if g, err := founded(t, "alone", keepers); err != nil || g.Signers != want {
+			t.Errorf("%d replicas of one party got %d signers, and %v", keepers, g.Signers, err)
+		}
 	}
 	if _, err := founded(t, "plan", 3); !strings.Contains(fmt.Sprint(err), "--signers 2") {
 		t.Errorf("three keepers who did not choose got %v", err)
