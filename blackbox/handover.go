@@ -160,7 +160,8 @@ func (h *handover) run(meanwhile func()) (finish func()) {
 	mishap.Go(meanwhile)
 	defer func() { mishap.Wait(); h.submitted = now() }()
 	h.record(func() { h.next.Sent, h.Handovers = now(), append(h.Handovers, h.next) })
-	if _, ok := h.step("submit", charters...); !ok {
+	// The plan of faults says when, whatever is closing.
+	if _, ok := h.step("submit", append(charters, "--now")...); !ok {
 		return func() {}
 	}
 	h.record(func() { h.next.Done = now() })

@@ -42,7 +42,7 @@ func (n *Network) ReplaceKeeper(index int, start func()) error {
 		}
 	}
 	start()
-	s.run("handover", "submit", charter, "--timeout", startTimeout.String())
+	s.run("handover", "submit", charter, "--now", "--timeout", startTimeout.String())
 	return s.err
 }
 

@@ -202,18 +202,34 @@ func replicasCommand(cmd *cobra.Command, run func(ctx context.Context, s *comman
 		if err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeout(ctx, s.Timeout)
-		defer cancel()
 		return run(ctx, s, transport.Dialer{Proxy: proxy}, args)
 	})
 }
 
 func handoverSubmitCommand() *cobra.Command {
-	return replicasCommand(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "submit CHARTER...",
 		Short: "Begin the new era once all its replicas are ready, given copies that enough keepers have signed",
-		Args:  cobra.MinimumNArgs(1),
-	}, func(ctx context.Context, s *command.Session, dialer transport.Dialer, paths []string) error {
+		Long: `Begin the new era once all its replicas are ready, given copies that enough keepers
+have signed.
+
+That holds receipts up for some seconds. So it first waits for a moment at which no
+poll is closing, or the fewest are: for up to ten minutes, or half of any --timeout.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	now := cmd.Flags().Bool("now", false, "do not wait for polls that are closing")
+	return replicasCommand(cmd, func(ctx context.Context, s *command.Session, dialer transport.Dialer, paths []string) error {
+		patience, timeout := handover.LullPatience, s.Timeout
+		switch {
+		case *now:
+			patience = 0
+		case cmd.Flags().Changed("timeout"):
+			patience = min(patience, timeout/2)
+		default:
+			timeout += patience
+		}
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
 		change, err := openHandover(s, paths)
 		if err != nil {
 			return err
@@ -224,7 +240,7 @@ func handoverSubmitCommand() *cobra.Command {
 			s.Warn("the ledger will pause until %d of the newcomers have copied about %d MiB each", view.MustCopy, size>>20+1)
 		}
 		var last string
-		_, err = change.Submit(ctx, dialer, func(why error) {
+		_, err = change.SubmitInLull(ctx, dialer, patience, func(why error) {
 			if why.Error() != last && !s.JSON {
 				s.Note("Waiting for %v", why)
 			}
@@ -275,6 +291,8 @@ func handoverFinishCommand() *cobra.Command {
 		for i, address := range *ledgers {
 			present.Replicas[i].Address = address
 		}
+		ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+		defer cancel()
 		if _, err := handover.Level(ctx, dialer, &present); err != nil {
 			return command.WithHint(api.Refuse(api.Reason_REASON_UNAVAILABLE, "nothing was erased: %v", err), "run this again later, and keep every leaver running meanwhile")
 		}

@@ -134,6 +134,11 @@ func (c Change) CheckPending(ctx context.Context, dialer transport.Dialer, next 
 // Submit has a signed charter logged, and returns once it has the era's record. It may be
 // repeated. Until ctx ends it waits out whatever may pass, and tells waiting of each reason.
 func (c Change) Submit(ctx context.Context, dialer transport.Dialer, waiting func(why error)) (*era.Chain, error) {
+	return c.SubmitInLull(ctx, dialer, 0, waiting)
+}
+
+// SubmitInLull is [Change.Submit], but first waits, for at most patience, until the fewest voters' polls are closing.
+func (c Change) SubmitInLull(ctx context.Context, dialer transport.Dialer, patience time.Duration, waiting func(why error)) (*era.Chain, error) {
 	if err := era.CheckSigned(c.Era, c.From.Roster()); err != nil {
 		return nil, err
 	}
@@ -143,8 +148,12 @@ func (c Change) Submit(ctx context.Context, dialer transport.Dialer, waiting fun
 	}
 	seats := Dial(dialer, c.To.Replicas...)
 	defer seats.Close()
+	quiet := lull{deadline: time.Now().Add(patience)}
 	for {
-		err := c.attempt(ctx, dialer, seats)
+		err := quiet.check(ctx, seats)
+		if err == nil {
+			err = c.attempt(ctx, dialer, seats)
+		}
 		// Replicas restart as soon as the charter is cosigned, so an error proves nothing.
 		if c.hasBegun(ctx, seats, chain) {
 			return chain, nil
