@@ -16,8 +16,8 @@ import (
 const (
 	// LullPatience is how long a keeper should wait for a lull.
 	LullPatience = 10 * time.Minute
-	// closeMargin is the time on each side of a close that the pause should miss.
-	closeMargin = time.Minute
+	// The pause should miss this much before a close, and after it. A poll that ends sooner is no longer listed.
+	beforeClose, afterClose = time.Minute, 30 * time.Second
 	// replanEvery is how often the closes are read again, since polls come, move and end.
 	replanEvery = 5 * time.Second
 	// mostPages bounds one reading, whatever a replica says.
@@ -52,7 +52,7 @@ func (l *lull) check(ctx context.Context, seats Seats) error {
 	return nil
 }
 
-// quietest returns the first moment in a span that has the fewest voters' closes within the margin.
+// quietest returns the first moment in a span that has the fewest voters' closes near it.
 func quietest(closings []closing, from, to time.Time) time.Time {
 	type change struct {
 		at     time.Time
@@ -60,7 +60,7 @@ func quietest(closings []closing, from, to time.Time) time.Time {
 	}
 	changes := []change{{at: from}}
 	for _, c := range closings {
-		changes = append(changes, change{c.at.Add(-closeMargin), c.voters}, change{c.at.Add(closeMargin), -c.voters})
+		changes = append(changes, change{c.at.Add(-beforeClose), c.voters}, change{c.at.Add(afterClose), -c.voters})
 	}
 	// At one moment the rises come first, so that no sum on the way is too low.
 	slices.SortFunc(changes, func(a, b change) int { return cmp.Or(a.at.Compare(b.at), cmp.Compare(b.voters, a.voters)) })
