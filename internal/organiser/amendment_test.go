@@ -15,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -51,8 +52,8 @@ func (o *office) adding(name, email string) error {
 
 func TestALargeChangeIsMadeWholeOrNotAtAll(t *testing.T) {
 	inClub(t, func(o *office, n *bubble.Network) {
-		whole := func(weight uint64) Edit {
-			edit := Edit{IsWhole: true, Many: true}
+		whole := func(weight uint64) rollchange.Request {
+			edit := rollchange.Request{IsWhole: true, Many: true}
 			for i := range 2500 {
 				edit.Join = append(edit.Join, roll.Voter{Email: address(i), Weight: weight})
 			}
@@ -78,9 +79,9 @@ func TestALargeChangeIsMadeWholeOrNotAtAll(t *testing.T) {
 
 		// The coins go elsewhere between two writes.
 		fund(1)
-		o.must(o.beginAmendment(ctx, front, whole(10), func(*Amendment, uint64) error { return nil }))
+		o.must(o.beginChange(ctx, front, whole(10), nil))
 		var writes int
-		_, err := o.settleAmendment(ctx, front, func(ctx context.Context) (context.Context, context.CancelFunc) {
+		_, err := o.settleChange(ctx, front, func(ctx context.Context) (context.Context, context.CancelFunc) {
 			if writes++; writes == 2 {
 				o.must(n.Client.Transfer(ctx, o.config.Payer, keyfile.Public(n.Treasury), 1000*n.Genesis.WriteCharge))
 			}
@@ -92,7 +93,7 @@ func TestALargeChangeIsMadeWholeOrNotAtAll(t *testing.T) {
 		o.refused(o.Launch(ctx, o.motion(front), funds), "still being changed")
 		fund(1100)
 		o.restart()
-		o.await(func(Status) bool { return !o.poll().isBeingAmended() })
+		o.await(func(Status) bool { return !o.poll().IsBeingAmended() })
 		wantWeight(25000)
 	})
 }
@@ -109,7 +110,7 @@ func TestANamesakeIsAskedAbout(t *testing.T) {
 				o.refused(o.adding("Cy Lée", ""), "a voter already")
 				o.must(o.Replace(o.Context(), o.id, 1, "moved@example.org"))
 				o.refused(o.adding("", "bo@example.org"), "same person")
-				o.must(o.AddVoterWith(o.Context(), o.id, roll.Voter{Name: "Ann Berg", Email: "berg@example.org", Weight: 1}, Consent{DifferentPeople: true}))
+				o.must(o.AddVoterWith(o.Context(), o.id, roll.Voter{Name: "Ann Berg", Email: "berg@example.org", Weight: 1}, rollchange.Consent{DifferentPeople: true}))
 				o.await(hasVoters(4))
 			})
 		})
@@ -125,7 +126,7 @@ func TestAnAccountGetsNoSecondNumberWhileItsVoteCounts(t *testing.T) {
 		o.must(o.voteIn(o.await(isOpen).Number, link))
 		o.must(o.AmendMember(o.Context(), front, 0, nil))
 		o.refused(o.adding("", "new@example.org"), "may have voted")
-		o.must(o.AddVoterWith(o.Context(), front, roll.Voter{Email: "new@example.org", Weight: 1}, Consent{DifferentPeople: true}))
+		o.must(o.AddVoterWith(o.Context(), front, roll.Voter{Email: "new@example.org", Weight: 1}, rollchange.Consent{DifferentPeople: true}))
 		o.bars(door, visitor("ann", "new@example.org"), ErrHasVoted)
 		o.must(o.CloseNow(o.Context(), o.id))
 		o.await(func(s Status) bool { return s.Stage == Complete })
@@ -146,7 +147,7 @@ func TestAnEmptiedAddressGetsNoNewLink(t *testing.T) {
 func TestConsentToOneRareWeightIsForThatVoterAlone(t *testing.T) {
 	inClub(t, func(o *office, _ *bubble.Network) {
 		front := o.makeRollCalmly()
-		o.must(o.AddVoterWith(o.Context(), front, roll.Voter{Name: "Di", Weight: 7}, Consent{VotesMayShow: true}))
+		o.must(o.AddVoterWith(o.Context(), front, roll.Voter{Name: "Di", Weight: 7}, rollchange.Consent{VotesMayShow: true}))
 		o.refused(o.AddVoter(o.Context(), front, roll.Voter{Name: "Ed", Weight: 9}), "Weights are public")
 	})
 }
@@ -241,12 +242,12 @@ func TestARestoredDraftWhoseMergeCrossedColumnsIsNotPaidTwice(t *testing.T) {
 func TestAnUpdateMarksThoseWhoLeftInVersion3(t *testing.T) {
 	inClub(t, func(o *office, _ *bubble.Network) {
 		front, ctx := o.makeRollCalmly(), o.Context()
-		o.must(o.beginAmendment(ctx, front, Edit{Leave: []string{"Cy Lée"}}, func(a *Amendment, _ uint64) error {
-			a.Members[0].Generation = 1
+		o.must(o.beginChange(ctx, front, rollchange.Request{Leave: []string{"Cy Lée"}}, func(plan rollchange.Plan, _ uint64) error {
+			plan.Amendment.Members[0].Generation = 1
 			return nil
 		}))
 		o.await(hasVoters(2))
-		o.must(o.Amend(ctx, front, Edit{IsWhole: true, Join: roll.Roll{{Email: "ann@example.org", Weight: 1}, {Email: "bo@example.org", Weight: 1}}}))
+		o.must(o.Amend(ctx, front, rollchange.Request{IsWhole: true, Join: roll.Roll{{Email: "ann@example.org", Weight: 1}, {Email: "bo@example.org", Weight: 1}}}))
 		o.id = o.motion(front)
 		o.must(o.launching(ctx))
 		if o.await(isOpen); o.poll().job.Voters() != 2 {
@@ -337,7 +338,7 @@ func TestPublicTurnoutLeavesOutThoseWhomVersion3Removed(t *testing.T) {
 func (o *office) wantListWithoutAReturner(replacements int) {
 	front := o.makeRollCalmly()
 	for range replacements {
-		o.must(o.AmendMember(o.Context(), front, 2, new(Renewal)))
+		o.must(o.AmendMember(o.Context(), front, 2, new(rollchange.Renewal)))
 	}
 	o.removeAsVersion3(front, "bo@example.org")
 	o.openMotionWith(front, 0)

@@ -200,7 +200,7 @@ func explainBackup(err error) error {
 // checkNothingUnsettled keeps a restore from forgetting a write that may yet be made, or a revoked voter's new link.
 func (d *Desk) checkNothingUnsettled() error {
 	polls, _ := d.polls() // a desk that cannot be read has the more need of its backup
-	if slices.ContainsFunc(polls, func(p *Poll) bool { return p.Request != nil || p.Issuing != nil || p.isBeingAmended() }) {
+	if slices.ContainsFunc(polls, func(p *Poll) bool { return p.Request != nil || p.Issuing != nil || p.IsBeingAmended() }) {
 		return Problem("A launch or a change of voters is waiting for the network, so nothing was restored. Let the console run until that is done, or restore into a new folder with --dir.")
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/recordings"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 )
 
 // onCarriedPoll gives a test the desk of an open poll that version 2.1 made, on its upgraded network. Only such a poll
@@ -41,7 +42,7 @@ func onCarriedPoll(t *testing.T, test func(*testing.T, *office, *devnet.Network)
 		}
 		o.must(o.change(o.id, func(tx *sql.Tx, p *Poll) error {
 			p.Number, p.Registrar = poll.ID, n.Treasury.Seed()
-			return p.enrol(tx, numbered(voters, 0, nil))
+			return p.enrol(tx, rollchange.Numbered(voters, 0, nil))
 		}))
 		o.must(o.Refresh(t.Context(), o.id))
 		test(t, o, network)
@@ -51,9 +52,7 @@ func onCarriedPoll(t *testing.T, test func(*testing.T, *office, *devnet.Network)
 func (o *office) leaveOneSpare() { o.addMany(19) }
 
 func (o *office) addMany(n int) {
-	o.must(o.issue(o.Context(), o.id, "They are not added yet", func(c census) (*Issuing, error) {
-		return c.planAddition(Addition{Voters: slices.Repeat(roll.Roll{{Weight: 1}}, n)})
-	}))
+	o.must(o.Amend(o.Context(), o.id, rollchange.Request{Join: slices.Repeat(roll.Roll{{Weight: 1}}, n)}))
 }
 
 func TestARestoredDeskGivesNobodyTwoLinks(t *testing.T) {

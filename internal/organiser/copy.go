@@ -26,7 +26,7 @@ func (d *Desk) Copy(id string) (string, error) {
 			copied.Plan, copied.Wording, copied.Roll, copied.InMeeting = p.Plan, p.Wording, p.Roll, p.InMeeting
 			return putPoll(tx, copied)
 		}
-		voters, err := queryVoters(tx, id, "")
+		voters, err := p.holders(tx, "AND weight > 0")
 		if err != nil {
 			return err
 		}
@@ -42,7 +42,7 @@ func (d *Desk) Copy(id string) (string, error) {
 			copied.Notice = "In the poll that this is a copy of, voters were added or links replaced that this console does not know of. Check the list of voters before you launch."
 		}
 		if p.hasOutgrownItsFile(voters) {
-			file, copied.Reading = asFile(p.members(voters), p.form(), p.Reading.Layout)
+			file, copied.Reading = asFile(p.WithRecalled(voters), p.form(), p.Reading.Layout)
 		}
 		if err := putPoll(tx, copied); err != nil || file == nil {
 			return err
@@ -52,17 +52,17 @@ func (d *Desk) Copy(id string) (string, error) {
 }
 
 // knowsEveryLink is false if the network has counted more than this desk has given out, as after a restore.
-func (d *Desk) knowsEveryLink(p *Poll, voters []Voter) bool {
-	public, last := p.shownRoll(), uint32(0)
+func (d *Desk) knowsEveryLink(p *Poll, voters []Member) bool {
+	public, last := p.CountIn(p.job), uint32(0)
 	for _, v := range voters {
 		last = max(last, v.Serial)
 	}
-	return d.census(p, voters, public).checkWhole() == nil && len(p.Reached) == 0 && public.Size+public.Revoked <= last+1+uint32(len(p.Recalled)+len(p.Told))
+	return d.rollOf(p, slices.Values(voters), public).Census().CheckWhole() == nil && len(p.Reached) == 0 && public.Size+public.Revoked <= last+1+uint32(len(p.Recalled)+len(p.Told))
 }
 
 // hasOutgrownItsFile reports whether a voter was added, or a link replaced and so perhaps an address corrected.
-func (p *Poll) hasOutgrownItsFile(voters []Voter) bool {
-	return len(p.Recalled)+len(p.Told)+len(p.Ledger.Told) > 0 || slices.ContainsFunc(voters, func(v Voter) bool {
+func (p *Poll) hasOutgrownItsFile(voters []Member) bool {
+	return len(p.Recalled)+len(p.Told)+len(p.Ledger.Told) > 0 || slices.ContainsFunc(voters, func(v Member) bool {
 		return v.Generation > 0 || int(v.Serial) >= len(voters) || v.ID >= p.job.Spec().GetRollSize()
 	})
 }

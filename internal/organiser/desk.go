@@ -20,6 +20,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/organiser/vault"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/internal/sys/lockfile"
@@ -61,6 +62,8 @@ type Desk struct {
 	leave func()
 	// mirror, if set, copies an issuing elsewhere too, before the network hears of it.
 	mirror func() error
+	// origin is a register's, for listing the poll's first voters again.
+	origin rollchange.Origin
 	// acting is held from writing down a change to the ledger until it is ticked off.
 	acting turn
 

@@ -154,7 +154,7 @@ func (d *Door) admit(c *client.Client, visitor Visitor, unvoted *lastNumber) (ad
 		if err != nil {
 			return err
 		}
-		if p.lacksLink(v) || (p.Issuing.replaces(v.Serial) && !p.Issuing.Entered) {
+		if p.LacksLink(v.Member) || (p.Issuing.IsReplacing(v.Serial) && !p.Issuing.Entered) {
 			return ErrLinkWithdrawn
 		}
 		admission = Admission{Title: p.summary().Title, Voter: v.Label(), holder: cmp.Or(v.Name, v.Email)}
@@ -261,7 +261,7 @@ func (i *issuer) findMember(tx *sql.Tx, visitor Visitor) (Voter, error) {
 }
 
 // keepSignin comes before a standing roll's member is given a new link. If that is only for a new weight or group, their account keeps it.
-func (r *Roll) keepSignin(tx *sql.Tx, v Voter) error {
+func (r *Roll) keepSignin(tx *sql.Tx, v Member) error {
 	_, err := tx.Exec(`UPDATE signins SET generation = ?1 WHERE roll_number = ?2 AND serial = ?3 AND generation < ?1 AND generation = (
 			SELECT generation FROM members WHERE roll = ?4 AND serial = ?3 AND (name, email) = (?5, ?6) AND ?7 > 0 AND (weight, grouping) != (?7, ?8))`,
 		v.Generation, r.Standing.Number, v.Serial, r.rollID, v.Name, v.Email, int64(v.Weight), v.Group)

@@ -15,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
@@ -173,7 +174,7 @@ func TestAnAccountWhoseVoteNobodyHasReadGetsNoOtherNumber(t *testing.T) {
 		o.must(errors.Join(o.Launch(o.Context(), motion, funds), o.Launch(o.Context(), later, funds)))
 		o.must(o.voteIn(2, o.link(0)))
 		for voter := range uint32(2) {
-			o.must(o.AmendMember(o.Context(), front, voter, new(Renewal)))
+			o.must(o.AmendMember(o.Context(), front, voter, new(rollchange.Renewal)))
 		}
 		ann, bo := visitor("ann", "secretary@example.org"), visitor("bo", "secretary@example.org")
 		o.bars(door, ann, ErrHasVoted)

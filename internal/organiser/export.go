@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"html/template"
 	"io"
-	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -18,18 +17,8 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
-
-// formula finds where one could begin. In many countries a spreadsheet splits CSV at semicolons, even within our quotes.
-var formula = regexp.MustCompile(`(^|[;\t\r\n])([ "]*[=+\-@])`)
-
-// Cell keeps a spreadsheet from taking a stranger's text for a formula.
-func Cell(text string) string { return formula.ReplaceAllString(text, "$1'$2") }
-
-var escaped = regexp.MustCompile(`(^|[;\t\r\n])'([ "]*[=+\-@])`)
-
-// Uncell undoes [Cell].
-func Uncell(text string) string { return escaped.ReplaceAllString(text, "$1$2") }
 
 // ByteOrderMark tells Excel that a CSV file is in UTF-8. Without it, Excel garbles all that is not ASCII.
 const ByteOrderMark = "\ufeff"
@@ -59,13 +48,13 @@ func (d *Desk) WriteVoters(w io.Writer, id string, voters []Voter) error {
 	}
 	rows := [][]string{{"number", "name", "email", "weight", "group", "voted", "message", "state", "detail"}}
 	for _, v := range voters {
-		rows = append(rows, append(v.cells(p.form().Decimals), v.HasVoted(), v.Message.Kind, v.Message.State, Cell(v.Message.Detail)))
+		rows = append(rows, append(v.cells(p.form().Decimals), v.HasVoted(), v.Message.Kind, v.Message.State, roll.EscapeFormula(v.Message.Detail)))
 	}
 	return WriteCSV(w, rows)
 }
 
 func (v Voter) cells(decimals count.Decimals) []string {
-	return []string{fmt.Sprint(v.Serial), Cell(v.Name), Cell(v.Email), count.Format(v.Weight, decimals), Cell(v.Group)}
+	return []string{fmt.Sprint(v.Serial), roll.EscapeFormula(v.Name), roll.EscapeFormula(v.Email), count.Format(v.Weight, decimals), roll.EscapeFormula(v.Group)}
 }
 
 // WriteLinks writes CSV for a mail merge.

@@ -63,13 +63,13 @@ func (d *Desk) finishWrites(ctx context.Context, id string) error {
 		return err
 	}
 	p, err := getPoll(d.db, id)
-	if err == nil && p.IsRoll && p.Standing.Amendment != nil && p.Standing.Amendment.File == "" {
-		_, err = d.settleAmendment(ctx, id, context.WithCancel)
-	}
-	if err != nil || p.Issuing == nil || p.Issuing.File != "" { // which is for "poll issue" to finish
+	if err != nil {
 		return err
 	}
-	_, err = d.settleIssuing(ctx, id)
+	// One that has a file of passes to write is for its command to finish.
+	if (p.IsRoll && p.IsBeingAmended() && p.Standing.Amendment.File == "") || (p.Issuing != nil && p.Issuing.File == "") {
+		_, err = d.settleChange(ctx, id, context.WithCancel)
+	}
 	return err
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -22,7 +23,7 @@ const historySchema = `
 	CREATE INDEX IF NOT EXISTS history_by_end ON history (registrar, until);`
 
 // noteHistory comes before the members are changed. A store that has missed changes can only begin its history again.
-func (p *Poll) noteHistory(tx *sql.Tx, change *Change, members []Voter, hasMissed bool) error {
+func (p *Poll) noteHistory(tx *sql.Tx, change *rollchange.Change, members []Member, hasMissed bool) error {
 	revision := p.Ledger.Revision
 	if change != nil {
 		revision = change.Follows + 1
@@ -75,11 +76,8 @@ func (p *Poll) dateLeavers(tx *sql.Tx, proved *organising.VoterRoll) error {
 	return nil
 }
 
-// A shift is a member who has changed since a poll's launch. Then has the most that they weighed while it was open, which is 0 if they were none of its voters.
-type shift struct{ now, then Voter }
-
 // shifts is by id. Only the polls of a standing roll have any.
-func (p *Poll) shifts(s source) (map[uint32]shift, error) {
+func (p *Poll) shifts(s source) (map[uint32]rollchange.Shift, error) {
 	spec := p.job.Spec()
 	if p.Standing == nil || p.IsRoll || spec == nil {
 		return nil, nil
@@ -89,27 +87,28 @@ func (p *Poll) shifts(s source) (map[uint32]shift, error) {
 		last = p.lastRevision()
 	}
 	type period struct {
-		now                  Voter
+		now                  Member
+		voted                bool
 		since, until, weight uint64
 		group                string
 	}
 	periods, err := list(s, func(h *period) []any {
 		v := &h.now
-		return []any{&v.ID, &v.Serial, &v.Generation, &v.Name, &v.Email, &v.Weight, &v.Group, &v.Voted, &h.since, &h.until, &h.weight, &h.group}
+		return []any{&v.ID, &v.Serial, &v.Generation, &v.Name, &v.Email, &v.Weight, &v.Group, &h.voted, &h.since, &h.until, &h.weight, &h.group}
 	}, `SELECT m.id, serial, generation, name, email, m.weight, m.grouping, EXISTS (SELECT 1 FROM turnout t WHERE poll = ? AND t.serial = m.serial),
 			since, until, h.weight, h.grouping
 		FROM history h INDEXED BY history_by_end CROSS JOIN members m ON m.roll = ? AND m.id = h.id WHERE registrar = ? AND until > ? ORDER BY until DESC`,
 		p.ID, p.rollID, spec.Registrar, int64(spec.RollRevision))
-	all := map[uint32]shift{}
+	all := map[uint32]rollchange.Shift{}
 	for _, h := range periods {
 		moved, isSeen := all[h.now.ID]
 		if !isSeen {
-			if moved = (shift{h.now, h.now}); h.until > last {
-				moved.then.Weight = 0
+			if moved = (rollchange.Shift{Now: h.now, Then: h.now, Voted: h.voted}); h.until > last {
+				moved.Then.Weight = 0
 			}
 		}
-		if h.since <= last && h.weight > moved.then.Weight {
-			moved.then.Weight, moved.then.Group = h.weight, h.group
+		if h.since <= last && h.weight > moved.Then.Weight {
+			moved.Then.Weight, moved.Then.Group = h.weight, h.group
 		}
 		all[h.now.ID] = moved
 	}
@@ -131,17 +130,16 @@ func (p *Poll) lacksHistory() bool {
 
 // shiftsByLog adds what the log shows: whoever voted was a voter, and whoever got a number after the close was none.
 // A leaver's weight is lost, and is taken for 1.
-func (p *Poll) shiftsByLog(s source, all map[uint32]shift) error {
+func (p *Poll) shiftsByLog(s source, all map[uint32]rollchange.Shift) error {
 	for id, moved := range all {
-		if moved.then.Weight == 0 && id < p.job.RollSize() && (moved.now.Voted || moved.now.Generation == 0) {
+		if moved.Then.Weight == 0 && id < p.job.RollSize() && (moved.Voted || moved.Now.Generation == 0) {
 			delete(all, id)
 		}
 	}
 	gone, err := p.holders(s, "AND weight = 0 AND serial IN (SELECT serial FROM turnout WHERE poll = ?)", p.ID)
 	for _, v := range gone {
-		v.Voted = true
-		moved := shift{v, v}
-		moved.then.Weight = cmp.Or(all[v.ID].then.Weight, p.Standing.Decimals.One())
+		moved := rollchange.Shift{Now: v, Then: v, Voted: true}
+		moved.Then.Weight = cmp.Or(all[v.ID].Then.Weight, p.Standing.Decimals.One())
 		all[v.ID] = moved
 	}
 	if err != nil || !p.hasClosed() || p.isLost() {
@@ -149,7 +147,7 @@ func (p *Poll) shiftsByLog(s source, all map[uint32]shift) error {
 	}
 	late, err := p.holders(s, "AND id >= ?", p.job.RollSize())
 	for _, v := range late {
-		all[v.ID] = shift{now: v}
+		all[v.ID] = rollchange.Shift{Now: v}
 	}
 	if err != nil {
 		return err
@@ -159,34 +157,34 @@ func (p *Poll) shiftsByLog(s source, all map[uint32]shift) error {
 
 // shiftThoseAway takes out those who left before a closed poll and came back after it. In the log that looks like two
 // replaced links. So it does so only if all who could have been away are just as many as the poll's list has too many.
-func (p *Poll) shiftThoseAway(s source, all map[uint32]shift) error {
+func (p *Poll) shiftThoseAway(s source, all map[uint32]rollchange.Shift) error {
 	surplus := p.listedVoters(all) - int(p.Admitted.Voters)
 	if p.Admitted.Voters == 0 || surplus <= 0 || p.lastRevision() > p.job.Spec().GetRollRevision() { // another copy may have admitted more
 		return nil
 	}
 	away, err := p.holders(s, "AND generation > 1 AND serial NOT IN (SELECT serial FROM turnout WHERE poll = ?)", p.ID)
-	away = slices.DeleteFunc(away, func(v Voter) bool {
+	away = slices.DeleteFunc(away, func(v Member) bool {
 		moved, hasMoved := all[v.ID]
-		return (hasMoved && moved.then.Weight == 0) || (!hasMoved && v.Weight == 0)
+		return (hasMoved && moved.Then.Weight == 0) || (!hasMoved && v.Weight == 0)
 	})
 	if len(away) == surplus {
 		for _, v := range away {
-			all[v.ID] = shift{now: v}
+			all[v.ID] = rollchange.Shift{Now: v}
 		}
 	}
 	return err
 }
 
 // votersAmong turns the present members into the poll's voters. While it is open, links are made from these, so members stay as they are now.
-func (p *Poll) votersAmong(members []Voter, shifts map[uint32]shift) []Voter {
+func (p *Poll) votersAmong(members []Voter, shifts map[uint32]rollchange.Shift) []Voter {
 	for i, v := range members {
 		if moved, ok := shifts[v.ID]; ok && p.hasClosed() {
-			members[i].Weight, members[i].Group = moved.then.Weight, moved.then.Group
+			members[i].Weight, members[i].Group = moved.Then.Weight, moved.Then.Group
 		}
 	}
 	for _, moved := range shifts {
-		if moved.then.Left = true; moved.now.Weight == 0 {
-			members = append(members, moved.then)
+		if moved.Now.Weight == 0 {
+			members = append(members, Voter{Member: moved.Then, Voted: moved.Voted, Left: true})
 		}
 	}
 	slices.SortFunc(members, func(a, b Voter) int { return cmp.Compare(a.ID, b.ID) })
@@ -194,27 +192,27 @@ func (p *Poll) votersAmong(members []Voter, shifts map[uint32]shift) []Voter {
 }
 
 // corrections turn counts of the present members into counts of the poll's voters.
-func corrections(shifts map[uint32]shift) (all []voterCount) {
+func corrections(shifts map[uint32]rollchange.Shift) (all []voterCount) {
 	for _, moved := range shifts {
-		if moved.now.Weight > 0 {
-			all = append(all, voterCount{group: moved.now.Group, size: -1})
+		if moved.Now.Weight > 0 {
+			all = append(all, voterCount{group: moved.Now.Group, size: -1})
 		}
-		if moved.then.Weight > 0 {
-			all = append(all, voterCount{group: moved.then.Group, size: 1})
+		if moved.Then.Weight > 0 {
+			all = append(all, voterCount{group: moved.Then.Group, size: 1})
 		}
 	}
 	return all
 }
 
 // standingVoters is how many voters a standing roll or one of its polls has.
-func (p *Poll) standingVoters(shifts map[uint32]shift) int {
+func (p *Poll) standingVoters(shifts map[uint32]rollchange.Shift) int {
 	if p.Admitted.Voters > 0 && p.lacksHistory() {
 		return int(p.Admitted.Voters)
 	}
 	return max(p.listedVoters(shifts), int(p.job.GetTurnout().GetBallots()))
 }
 
-func (p *Poll) listedVoters(shifts map[uint32]shift) int {
+func (p *Poll) listedVoters(shifts map[uint32]rollchange.Shift) int {
 	voters := int(p.Standing.Members)
 	for _, c := range corrections(shifts) {
 		voters += c.size

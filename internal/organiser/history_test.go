@@ -5,15 +5,16 @@ import (
 	"testing"
 
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 )
 
 // removeAsVersion3 leaves no history, and no mark in the generation.
 func (o *office) removeAsVersion3(front, who string) {
-	o.must(o.beginAmendment(o.Context(), front, Edit{Leave: []string{who}}, func(a *Amendment, _ uint64) error {
-		a.Members[0].Generation = 1
+	o.must(o.beginChange(o.Context(), front, rollchange.Request{Leave: []string{who}}, func(plan rollchange.Plan, _ uint64) error {
+		plan.Amendment.Members[0].Generation = 1
 		return nil
 	}))
-	o.await(func(Status) bool { return !o.poll().isBeingAmended() })
+	o.await(func(Status) bool { return !o.poll().IsBeingAmended() })
 	_, err := o.db.Exec("DELETE FROM history")
 	o.must(errors.Join(err, o.set(front, func(p *Poll) { p.Standing.HistoryFrom = nil })))
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -61,7 +62,7 @@ func (d *Desk) Launch(ctx context.Context, id string, most uint64) error {
 			now.Admitted = proposed.crowds.Size()
 			return nil
 		}
-		return now.enrol(tx, numbered(proposed.voters, 0, organising.ShuffledNumbers(proposed.registrar, len(proposed.voters))))
+		return now.enrol(tx, rollchange.Numbered(proposed.voters, 0, organising.ShuffledNumbers(proposed.registrar, len(proposed.voters))))
 	})
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package organiser
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 )
 
 func TestDeskInTheThirdEdition(t *testing.T) {
@@ -86,7 +88,7 @@ func otherList(o *office) {
 	o.refused(told.Replace(o.Context(), o.id, 5, address(5)), asks)
 	o.refused(told.Replace(o.Context(), o.id, 6, "right@example.org"), asks)
 	o.must(told.Replace(o.Context(), o.id, 6, address(6)))
-	if status, _ := told.Status(o.id); !slices.Equal(status.Untold, []Untold{{moved.Serial, address(5)}}) {
+	if status, _ := told.Status(o.id); !slices.Equal(status.Untold, []rollchange.Untold{{Number: moved.Serial, Holder: address(5)}}) {
 		o.Errorf("the page asks about %v", status.Untold)
 	}
 	o.must(told.RecallReplacement(o.id, moved.Serial, "right@example.org"))
@@ -110,9 +112,9 @@ func otherList(o *office) {
 func twoDesksAtOnce(o *office) {
 	openWithSpares(o)
 	overtaken := func(slow *office, voter int, to string, meanwhile func() error) {
-		o.must(slow.beginIssuing(o.Context(), o.id, func(c census) (*Issuing, error) { return c.planReplacement(c.voters[voter].Serial, to, nil) }))
+		slow.beginReplacing(uint32(voter), to)
 		o.must(meanwhile())
-		refusal, err := slow.settleIssuing(o.Context(), o.id)
+		refusal, err := slow.settleChange(o.Context(), o.id, context.WithCancel)
 		o.must(err)
 		o.refused(refusal, "nothing was changed")
 	}

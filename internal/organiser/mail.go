@@ -117,7 +117,7 @@ func (d *Desk) SendTest(ctx context.Context, id, to string) error {
 	if err != nil {
 		return err
 	}
-	m := i.fill(i.Wording.Invitation, Voter{Voter: roll.Voter{Name: address.Name, Email: address.Address}}, i.summary().Page, i.summary().Page)
+	m := i.fill(i.Wording.Invitation, Voter{Member: Member{Voter: roll.Voter{Name: address.Name, Email: address.Address}}}, i.summary().Page, i.summary().Page)
 	m.ID, m.Subject = rand.Text(), "[Test] "+m.Subject
 	connection, err := d.dialer.dial(ctx, d, settings.Server)
 	if err != nil {

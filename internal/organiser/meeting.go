@@ -15,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -50,8 +51,8 @@ func (d *Desk) NewMotion(front string, m Motion) (string, error) {
 
 // checkMotion goes by the store's members. If the network has others, the review says so.
 func (d *Desk) checkMotion(front string, p *Poll) error {
-	if !d.hasStandingRoll(front) {
-		return errNotARoll
+	if p, err := getPoll(d.db, front); err != nil || p.Standing == nil {
+		return rollchange.ErrNotStanding
 	}
 	e, err := d.electorate(front)
 	if e.Roll == nil {
@@ -92,15 +93,13 @@ func (d *Desk) addDraftOn(front string, p *Poll) (string, error) {
 	d.newDrafts.Store(p.ID, nil)
 	return p.ID, d.changeIn(Voting, front, func(tx *sql.Tx, front *Poll) error {
 		if !front.IsRoll {
-			return errNotARoll
+			return rollchange.ErrNotStanding
 		}
 		p.Roll, p.Plan.Organiser, p.Plan.Contact = front.Roll, front.Plan.Organiser, front.Plan.Contact
 		p.Plan.Committee, p.Plan.Unlisted, p.Plan.VotesMayShow = front.Plan.Committee, front.Plan.Unlisted, p.Plan.VotesMayShow || front.Plan.VotesMayShow
 		return putPoll(tx, p)
 	})
 }
-
-const errNotARoll = Problem("That can be done only on a standing roll.")
 
 // PollsOn is [Desk.List] for a standing roll. Its own row comes last.
 func (d *Desk) PollsOn(front string) ([]Status, error) {

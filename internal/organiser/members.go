@@ -1,6 +1,7 @@
 package organiser
 
 import (
+	"context"
 	"database/sql"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 )
 
 // A Roll is one row of the table of rolls: all that is known of a list of members but the members themselves.
@@ -19,25 +21,7 @@ type Roll struct {
 	Nonce string `json:"nonce,omitempty"`
 	// Columns is how the command line read the latest file of the whole roll, or nil if that is not known.
 	Columns *roll.Columns `json:"columns,omitempty"`
-	// Standing is nil unless the roll serves many polls. If it does, only Ledger is used of what follows.
-	Standing *Standing `json:"standing,omitempty"`
-	// Issuing is the addition or replacement that is under way.
-	Issuing *Issuing   `json:"issuing,omitempty"`
-	Ledger  LedgerRoll `json:"ledger,omitzero"`
-	// Recalled are members who got their links from a copy that is lost, under numbers that are not known.
-	Recalled roll.Roll `json:"recalled,omitempty"`
-	// Revocations are the voter numbers that the log is known to have revoked, in order. This store has Replaced some,
-	// and has been Told where the new links of others went: to their holders' present addresses, or to one of Reached.
-	Revocations []uint32 `json:"revocations,omitempty"`
-	Replaced    []uint32 `json:"replaced,omitempty"`
-	Told        []uint32 `json:"told,omitempty"`
-	Reached     []string `json:"reached,omitempty"`
-	// Former says who held each replaced number, where that is known.
-	Former map[uint32]roll.Voter `json:"former,omitempty"`
-	// Corrected keeps a voter from being added again at the address that they had.
-	Corrected FormerKeys `json:"corrected,omitempty"`
-	// Revoking has the numbers that the command of version 2.0 may have revoked, and had not replaced.
-	Revoking []uint32 `json:"revoking,omitempty"`
+	rollchange.State
 }
 
 // getRoll leaves r empty if the roll has just been deleted.
@@ -67,29 +51,14 @@ func putRoll(s source, r *Roll) error {
 	return err
 }
 
-// numbered gives voters their ids from first on. The first few get the voter numbers in serials, and the others their ids.
-func numbered(voters roll.Roll, first uint32, serials []uint32) iter.Seq[Voter] {
-	return func(yield func(Voter) bool) {
-		for i, v := range voters {
-			member := Voter{ID: first + uint32(i), Serial: first + uint32(i), Voter: v}
-			if i < len(serials) {
-				member.Serial = serials[i]
-			}
-			if !yield(member) {
-				return
-			}
-		}
-	}
-}
-
 // enrol adds members one at a time, so a roll need not fit in memory. It passes over any whose id is taken, or whose number is or was.
-func (r *Roll) enrol(tx *sql.Tx, members iter.Seq[Voter]) error {
+func (r *Roll) enrol(tx *sql.Tx, members iter.Seq[Member]) error {
 	insert, err := tx.Prepare("INSERT OR IGNORE INTO members VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)")
 	if err != nil {
 		return err
 	}
 	defer insert.Close()
-	retired := r.retired()
+	retired := r.Retired()
 	for v := range members {
 		if _, isRetired := slices.BinarySearch(retired, v.Serial); isRetired {
 			continue
@@ -102,8 +71,8 @@ func (r *Roll) enrol(tx *sql.Tx, members iter.Seq[Voter]) error {
 }
 
 // holders returns the members whose numbers are known, in the roll's order, with nothing that is a poll's.
-func (r *Roll) holders(s source, condition string, args ...any) ([]Voter, error) {
-	return list(s, func(v *Voter) []any {
+func (r *Roll) holders(s source, condition string, args ...any) ([]Member, error) {
+	return list(s, func(v *Member) []any {
 		return []any{&v.ID, &v.Serial, &v.Generation, &v.Name, &v.Email, &v.Weight, &v.Group, &v.Row}
 	},
 		"SELECT id, serial, generation, name, email, weight, grouping, source_row FROM members WHERE roll = ? "+condition+" ORDER BY id",
@@ -111,12 +80,12 @@ func (r *Roll) holders(s source, condition string, args ...any) ([]Voter, error)
 }
 
 // inBatches is holders for a roll that need not fit in memory.
-func (r *Roll) inBatches(s source, condition string, take func([]Voter) error) error {
+func (r *Roll) inBatches(s source, condition string, take func([]Member) error) error {
 	const batch = 1 << 14
 	var end int
 	err := s.QueryRow("SELECT ifnull(max(id) + 1, 0) FROM members WHERE roll = ?", r.rollID).Scan(&end)
 	for from := 0; from < end && err == nil; from += batch {
-		var members []Voter
+		var members []Member
 		if members, err = r.holders(s, "AND id >= ? AND id < ? "+condition, from, from+batch); err == nil {
 			err = take(members)
 		}
@@ -124,14 +93,16 @@ func (r *Roll) inBatches(s source, condition string, take func([]Voter) error) e
 	return err
 }
 
-// members returns all who are known to have a link.
-func (r *Roll) members(holders []Voter) roll.Roll {
-	all := make(roll.Roll, 0, len(holders)+len(r.Recalled))
-	for _, v := range holders {
-		all = append(all, v.Voter)
+// each is inBatches for a loop. It leaves any error in failed.
+func (r *Roll) each(s source, failed *error) iter.Seq[Member] {
+	return func(yield func(Member) bool) {
+		*failed = r.inBatches(s, "", func(members []Member) error {
+			for _, v := range members {
+				if !yield(v) {
+					return context.Canceled
+				}
+			}
+			return nil
+		})
 	}
-	return append(all, r.Recalled...)
 }
-
-// retired returns, in order, the revoked numbers whose new links are accounted for.
-func (r *Roll) retired() []uint32 { return union(r.Replaced, r.Told) }

@@ -18,6 +18,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 )
 
 // Versions 2.0 and 2.1 wrote format 1: a write-ahead log, voters that belonged to a poll, and secrets in plain text.
@@ -106,7 +107,7 @@ func migratePoll(tx *sql.Tx, record []byte) error {
 		return err
 	}
 	if a := old.Adding; a != nil {
-		p.Issuing = &Issuing{First: a.Serial, Voters: roll.Roll{a.Voter}, Grows: &a.Claim}
+		p.Issuing = &rollchange.Issuing{First: a.Serial, Voters: roll.Roll{a.Voter}, Grows: &a.Claim}
 	}
 	if r := old.Replacing; r != nil {
 		moved, err := getVoter(tx, p.ID, r.Voter)
@@ -114,7 +115,7 @@ func migratePoll(tx *sql.Tx, record []byte) error {
 			return err
 		}
 		moved.Email = r.Email
-		p.Issuing = &Issuing{First: r.To, Voters: roll.Roll{moved.Voter}, Replaces: &r.From}
+		p.Issuing = &rollchange.Issuing{First: r.To, Voters: roll.Roll{moved.Voter}, Replaces: &r.From}
 	}
 	return putPoll(tx, p)
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -86,7 +87,7 @@ func (o oldOffice) wantVoters(id string, want []Voter) []Voter {
 	o.Helper()
 	voters, err := o.Voters(id, "all", "")
 	o.must(err)
-	if diff := cmp.Diff(want, voters, cmpopts.IgnoreFields(Voter{}, "Generation")); diff != "" || len(want) != 5 {
+	if diff := cmp.Diff(want, voters, cmpopts.IgnoreFields(Member{}, "Generation")); diff != "" || len(want) != 5 {
 		o.Fatalf("the voters, their votes or their messages have changed:\n%s", diff)
 	}
 	return voters
@@ -109,7 +110,7 @@ func (o oldOffice) wantConsole() {
 	c, err := o.connect()
 	o.must(err)
 	for i, v := range o.wantVoters(want.ID, want.Listed) {
-		if pass := derivePass(c, o.registrar(p), p.job, v); !strings.HasSuffix(want.Links[i], pass.Text()) {
+		if pass := derivePass(c, o.registrar(p), p.job, v.Member); !strings.HasSuffix(want.Links[i], pass.Text()) {
 			o.Errorf("%s has another link", v.Name)
 		}
 		if (v.Generation == 1) != (v.Name == "Bob") {
@@ -187,12 +188,12 @@ func TestAnOldConsolesUnfinishedWorkIsKept(t *testing.T) {
 	t.Parallel()
 	for field, test := range map[string]struct {
 		record string
-		want   Issuing
+		want   rollchange.Issuing
 	}{
 		"adding": {`{"voter": {"name": "Fay", "weight": 1}, "serial": 6, "claim": {"poll": 3, "before": 5, "size": 6, "write": "AQI=", "next": 9}}`,
-			Issuing{First: 6, Voters: roll.Roll{{Name: "Fay", Weight: 1}}, Grows: &organising.Enlargement{Poll: 3, Before: 5, Size: 6, Write: []byte{1, 2}, Next: 9}}},
+			rollchange.Issuing{First: 6, Voters: roll.Roll{{Name: "Fay", Weight: 1}}, Grows: &organising.Enlargement{Poll: 3, Before: 5, Size: 6, Write: []byte{1, 2}, Next: 9}}},
 		"replacing": {`{"voter": 4, "From": 4, "To": 6, "email": "eva@example.org"}`,
-			Issuing{First: 6, Voters: roll.Roll{{Name: "Eve", Email: "eva@example.org", Weight: 2, Group: "South"}}, Replaces: new(uint32(4))}},
+			rollchange.Issuing{First: 6, Voters: roll.Roll{{Name: "Eve", Email: "eva@example.org", Weight: 2, Group: "South"}}, Replaces: new(uint32(4))}},
 	} {
 		o := oldOffice{&office{T: t}, unpack(t, "2.1")}
 		o.id = o.account("console").ID
@@ -245,7 +246,7 @@ func (o oldOffice) wantRegister() *Register {
 		}
 	}
 	for _, v := range o.wantVoters(r.ID, o.account("register").Listed) {
-		if r.Pass(v).Text() != passes[fmt.Sprint(v.Serial)] {
+		if r.Pass(v.Member).Text() != passes[fmt.Sprint(v.Serial)] {
 			o.Errorf("%s has another pass", v.Name)
 		}
 	}

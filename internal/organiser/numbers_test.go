@@ -20,6 +20,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 )
 
 func TestOneGatewayUsesUpAllOfAPollsSpareLinks(t *testing.T) {
@@ -461,5 +462,5 @@ func TestALatecomersRareWeightNeedsConsent(t *testing.T) {
 	o.open()
 	late := roll.Voter{Email: "late@example.org", Weight: 2}
 	o.refused(o.AddVoter(t.Context(), o.id, late), "may show")
-	o.must(o.AddVoterWith(t.Context(), o.id, late, Consent{VotesMayShow: true}))
+	o.must(o.AddVoterWith(t.Context(), o.id, late, rollchange.Consent{VotesMayShow: true}))
 }

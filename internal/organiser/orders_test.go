@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 )
 
 // A person keeps every link that they were ever given, and tries them all.
@@ -129,7 +130,7 @@ func (s *society) handOutLinks() {
 }
 
 // amend reports whether the edit was made. At times its reply is lost, and the desk is restarted.
-func (s *society) amend(edit Edit) bool {
+func (s *society) amend(edit rollchange.Request) bool {
 	ctx, cancel := context.WithCancel(s.Context())
 	defer cancel()
 	s.stop()
@@ -138,10 +139,10 @@ func (s *society) amend(edit Edit) bool {
 	err := s.Amend(ctx, s.front, edit)
 	s.deaf.Store(false)
 	if s.restart(); ctx.Err() != nil {
-		s.await(func(Status) bool { return !s.poll().isBeingAmended() })
+		s.await(func(Status) bool { return !s.poll().IsBeingAmended() })
 		return true
 	}
-	if _, isRefused := errors.AsType[RollError](err); !isRefused {
+	if _, isRefused := errors.AsType[rollchange.Error](err); !isRefused {
 		s.must(err)
 	}
 	return err == nil
@@ -153,7 +154,7 @@ func (s *society) add(p *person) {
 	if p.Name == "" && p.listed != "" { // under a new address, nothing could tell them from a stranger
 		return
 	}
-	if s.amend(Edit{Join: roll.Roll{p.Voter}, AreNew: true, DifferentPeople: p.isNew()}) {
+	if s.amend(rollchange.Request{Join: roll.Roll{p.Voter}, AreNew: true, DifferentPeople: p.isNew()}) {
 		p.listed = p.Email
 	} else if p.isNew() {
 		s.Fatalf("%s is new, and was refused", p.Email)
@@ -161,7 +162,7 @@ func (s *society) add(p *person) {
 }
 
 func (s *society) remove(p *person) {
-	if p.listed != "" && !s.amend(Edit{Leave: []string{p.listed}}) {
+	if p.listed != "" && !s.amend(rollchange.Request{Leave: []string{p.listed}}) {
 		s.Fatalf("%s cannot leave", p.listed)
 	}
 	p.listed = ""
@@ -173,7 +174,7 @@ func (s *society) move(p *person) {
 }
 
 func (s *society) replace(p *person) {
-	if p.listed != "" && s.amend(Edit{Renew: &Renewal{Who: p.listed, Email: p.Email}}) {
+	if p.listed != "" && s.amend(rollchange.Request{Renew: &rollchange.Renewal{Who: p.listed, Email: p.Email}}) {
 		delete(s.entries, p.listed)
 		p.listed = p.Email
 	}
@@ -182,7 +183,7 @@ func (s *society) replace(p *person) {
 // update gives the whole list, in which this person joins or leaves.
 func (s *society) update(changed *person) {
 	stays := func(p *person) bool { return (p.listed != "") != (p == changed) }
-	edit := Edit{IsWhole: true, Many: true}
+	edit := rollchange.Request{IsWhole: true, Many: true}
 	for _, p := range s.people {
 		if stays(p) {
 			edit.Join = append(edit.Join, p.Voter)

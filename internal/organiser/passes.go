@@ -12,48 +12,15 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 )
 
 // A command changes a register's roll in steps, since it has a file of passes to write before it is done:
-// [Register.Add] or [Register.ReplacePass], then [Register.Settle], [Register.Passes] and [Register.Done].
+// [Register.Begin], [Register.Settle], writing the passes, and [Register.Done].
 
-// A Destination sets an issuing's File and Asked before it is stored, or refuses it.
-type Destination func(*Issuing) error
-
-// Add begins to give passes to voters.
-func (r *Register) Add(ctx context.Context, a Addition, to Destination) error {
-	a.origin = r.origin
-	return r.begin(ctx, to, func(c census) (*Issuing, error) { return c.planAddition(a) })
-}
-
-// ReplacePass begins to replace that of a voter who is named by number, address or name.
-// The address is empty if it stays the same, and first and differentPeople are as in an [Addition].
-func (r *Register) ReplacePass(ctx context.Context, who, address string, first *uint32, differentPeople bool, to Destination) error {
-	return r.begin(ctx, to, func(c census) (*Issuing, error) {
-		if len(c.voters) == 0 {
-			return nil, RollError{Obstacle: NoRoll}
-		}
-		old, err := c.find(who)
-		if err != nil {
-			return nil, err
-		}
-		holder, _ := c.holder(old) // a number with none is refused below
-		u, err := c.planReplacement(old, cmp.Or(address, holder.Email), first)
-		if err == nil && !differentPeople && u.Voters[0].Key() != holder.Key() {
-			err = c.checkFollowsOn(u.First, u.Voters)
-		}
-		return u, err
-	})
-}
-
-func (r *Register) begin(ctx context.Context, to Destination, plan func(census) (*Issuing, error)) error {
-	return r.beginIssuing(ctx, r.ID, func(c census) (*Issuing, error) {
-		u, err := plan(c)
-		if err != nil {
-			return nil, err
-		}
-		return u, to(u)
-	})
+// Begin plans a change, and stores it.
+func (r *Register) Begin(ctx context.Context, request rollchange.Request, to Destination) error {
+	return r.beginChange(ctx, r.ID, request, to)
 }
 
 // Redirect gives the unfinished issuing another file.
@@ -62,7 +29,7 @@ func (r *Register) Redirect(file string) error {
 }
 
 // Unfinished returns the issuing that has been begun and is not done, or nil.
-func (r *Register) Unfinished() (*Issuing, error) {
+func (r *Register) Unfinished() (*rollchange.Issuing, error) {
 	p, err := getPoll(r.db, r.ID)
 	if err != nil {
 		return nil, err
@@ -70,25 +37,35 @@ func (r *Register) Unfinished() (*Issuing, error) {
 	return p.Issuing, nil
 }
 
-// Settle has the network count the unfinished issuing's numbers, which may change them. After an error it is still under way,
+// Settle has the network make the change that is under way, which may move an issuing's numbers. After an error it is still under way,
 // and after a refusal it is given up. The register file is written in any case, so there is never a pass which that lacks.
-func (r *Register) Settle(ctx context.Context) (refusal, err error) {
-	refusal, err = r.settleIssuing(ctx, r.ID)
+func (r *Register) Settle(ctx context.Context, limit Limit) (refusal, err error) {
+	refusal, err = r.settleChange(ctx, r.ID, limit)
+	if r.isStanding() { // which has no such file
+		return refusal, err
+	}
 	return refusal, cmp.Or(err, r.export())
 }
 
 // Passes returns those who are to have an entered issuing's passes, in the roll's order.
-func (r *Register) Passes(u *Issuing) ([]Voter, error) {
+func (r *Register) Passes(u *rollchange.Issuing) ([]Member, error) {
 	p, err := getPoll(r.db, r.ID)
 	if err != nil {
 		return nil, err
 	}
-	voters, err := p.holders(r.db, "AND serial >= ? AND serial < ?", u.First, u.end())
-	return slices.DeleteFunc(voters, func(v Voter) bool { return slices.Contains(p.Told, v.Serial) || (p.keepsNumbers() && p.lacksLink(v)) }), err
+	voters, err := p.holders(r.db, "AND serial >= ? AND serial < ?", u.First, u.End())
+	return slices.DeleteFunc(voters, func(v Member) bool { return slices.Contains(p.Told, v.Serial) || (p.keepsNumbers() && p.LacksLink(v)) }), err
 }
 
-// Done forgets the unfinished issuing, once its passes are written.
-func (r *Register) Done() error { return r.set(r.ID, func(p *Poll) { p.Issuing = nil }) }
+// Done forgets the change, once its passes are written.
+func (r *Register) Done() error {
+	return r.set(r.ID, func(p *Poll) {
+		if p.IsBeingAmended() {
+			p.Columns, p.Standing.Amendment = cmp.Or(p.Standing.Amendment.Columns, p.Columns), nil
+		}
+		p.Issuing = nil
+	})
+}
 
 // Lacks returns how many added voters, and how many replacements, the register has yet to be told of.
 func (r *Register) Lacks() (voters, replacements int, err error) {
@@ -99,61 +76,37 @@ func (r *Register) Lacks() (voters, replacements int, err error) {
 	var known int
 	err = r.db.QueryRow("SELECT count(*) FROM members WHERE roll = ?", p.rollID).Scan(&known)
 	public := r.bestRoll(p)
-	if err != nil || (known >= int(public.Size) && slices.Equal(p.Revocations, p.retired()) && len(p.Ledger.Generations) == 0) { // as nearly always, so the roll is not read
+	if err != nil || (known >= int(public.Size) && slices.Equal(p.Revocations, p.Retired()) && len(p.Ledger.Generations) == 0) { // as nearly always, so the roll is not read
 		return 0, 0, err
 	}
-	holders, err := p.holders(r.db, "")
-	c := r.census(p, holders, public)
-	return c.unlisted(), len(c.untold()), err
+	c, err := r.census(r.db, p, public)
+	return c.Unlisted(), len(c.Untold()), err
 }
 
 // RecallVoters is [Desk.Recall] for several. It returns how many were news: none, if the store has outlived a lost register file.
 func (r *Register) RecallVoters(ctx context.Context, voters roll.Roll) (int, error) {
-	return r.recall(ctx, func(_ *sql.Tx, c census) (int, error) {
-		listed := map[string]bool{}
-		for _, v := range c.members(c.voters) {
-			listed[v.Key()] = true
-		}
-		if c.checkWhole() == nil && !slices.ContainsFunc(voters, func(v roll.Voter) bool { return !listed[v.Key()] }) {
+	return r.recall(ctx, func(_ *sql.Tx, _ *Poll, c rollchange.Census) (int, error) {
+		if c.Knows(voters) {
 			return 0, nil
 		}
-		return len(voters), c.recall(voters)
+		return len(voters), c.Recall(voters)
 	})
 }
 
 // RecallPass is [Desk.RecallReplacement] for a voter who is named by number, address or name. It counts as [Register.RecallVoters] does.
 func (r *Register) RecallPass(ctx context.Context, who, address string) (int, error) {
-	return r.recall(ctx, func(tx *sql.Tx, c census) (int, error) {
-		if c.lacksFirstRoll() {
-			return 0, RollError{Obstacle: NoRoll}
-		}
-		if c.checkTold() == nil && c.hasReplaced(who) {
-			return 0, nil
-		}
-		old, err := c.find(who)
-		if err != nil {
+	return r.recall(ctx, func(tx *sql.Tx, p *Poll, c rollchange.Census) (int, error) {
+		old, isNews, err := c.FindUntold(who)
+		if !isNews {
 			return 0, err
 		}
-		return 1, c.recallReplacement(tx, old, address)
+		return 1, recallReplacement(tx, p, c, old, address)
 	})
 }
 
-func (c census) hasReplaced(who string) bool {
-	if c.keepsNumbers() {
-		serial, err := c.find(who)
-		return err == nil && c.Ledger.Generations[serial] > 0
-	}
-	c.voters = nil
-	for serial, v := range c.Former {
-		c.voters = append(c.voters, Voter{Serial: serial, Voter: v})
-	}
-	old, err := c.find(who)
-	return err == nil && slices.Contains(c.Replaced, old)
-}
-
-func (r *Register) recall(ctx context.Context, tell func(*sql.Tx, census) (int, error)) (news int, err error) {
-	err = r.takeCensus(ctx, r.ID, func(tx *sql.Tx, c census) (err error) {
-		news, err = tell(tx, c)
+func (r *Register) recall(ctx context.Context, tell func(*sql.Tx, *Poll, rollchange.Census) (int, error)) (news int, err error) {
+	err = r.takeCensus(ctx, r.ID, func(tx *sql.Tx, p *Poll, c rollchange.Census) (err error) {
+		news, err = tell(tx, p, c)
 		return err
 	})
 	if err != nil {
@@ -166,11 +119,11 @@ func (r *Register) recall(ctx context.Context, tell func(*sql.Tx, census) (int, 
 func (r *Register) Decimals() count.Decimals { return r.decimals }
 
 // Pass returns a voter's, which is the same each time.
-func (r *Register) Pass(v Voter) client.Pass {
+func (r *Register) Pass(v Member) client.Pass {
 	return derivePass(r.config.Client, r.config.Registrar, r.job, v)
 }
 
-func derivePass(c *client.Client, registrar ed25519.PrivateKey, job *api.Job, v Voter) client.Pass {
+func derivePass(c *client.Client, registrar ed25519.PrivateKey, job *api.Job, v Member) client.Pass {
 	_, cell, _ := v.In(job.Spec()) // that was checked when they were added
 	return organising.New(c).PassFor(registrar, job, organising.Voter{Serial: v.Serial, Generation: v.Generation, Group: cell, Weight: v.Weight})
 }

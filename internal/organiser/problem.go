@@ -3,25 +3,21 @@ package organiser
 import (
 	"context"
 	"errors"
-	"fmt"
 	"regexp"
 	"strings"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser/post"
+	"github.com/quorumglass/quorumglass/internal/organiser/problem"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 )
 
 // A Problem says in whole sentences what is wrong, and what to do.
-type Problem string
+type Problem = problem.Problem
 
-func (p Problem) Error() string { return string(p) }
-
-func problemf(format string, args ...any) error { return Problem(fmt.Sprintf(format, args...)) }
+var problemf, sentence = problem.Newf, problem.Sentence
 
 const unreachable = "The network cannot be reached. Check your connection; nothing has been lost."
 
@@ -43,7 +39,7 @@ func Explain(err error) string {
 	if err == nil {
 		return ""
 	}
-	problem, isProblem := errors.AsType[Problem](err)
+	words, isProblem := errors.AsType[Problem](err)
 	mail, isMail := errors.AsType[*post.Error](err)
 	rows, isRoll := errors.AsType[roll.Problems](err)
 	refusal, isRefusal := errors.AsType[*api.Refusal](err)
@@ -51,7 +47,7 @@ func Explain(err error) string {
 	_, isUnsettled := errors.AsType[*client.UnsettledError](err)
 	switch {
 	case isProblem:
-		return string(problem)
+		return string(words)
 	case isMail:
 		return mail.Text
 	case isRoll:
@@ -92,11 +88,6 @@ func InOurWords(refusal string) string {
 		}
 		return ourWords.Replace(word)
 	})
-}
-
-func sentence(text string) string {
-	first, size := utf8.DecodeRuneInString(text)
-	return string(unicode.ToUpper(first)) + text[size:] + "."
 }
 
 // notBegun is for the error of a change that was never stored. Once one is, the console finishes it unasked, so the organiser must be told which it was.

@@ -19,6 +19,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 	"github.com/quorumglass/quorumglass/internal/sys/lockfile"
 )
@@ -53,7 +54,6 @@ type Register struct {
 
 	job      *api.Job
 	header   registerHeader
-	origin   origin
 	isNew    bool
 	decimals count.Decimals
 }
@@ -74,7 +74,6 @@ func OpenRegister(ctx context.Context, config RegisterConfig) (*Register, error)
 		return nil, err
 	}
 	r := &Register{ID: fmt.Sprint(config.Job.GetId()), job: config.Job, header: newRegisterHeader(config, registrar)}
-	r.origin = origin{config.Key, registrar, config.Nonce, config.Job.Spec().GetListDigest()}
 	r.decimals = count.Decimals(config.Job.Spec().GetWeightDecimals())
 	if err := r.locate(config); err != nil {
 		return nil, err
@@ -86,6 +85,7 @@ func OpenRegister(ctx context.Context, config RegisterConfig) (*Register, error)
 	if err != nil {
 		return nil, err
 	}
+	r.origin = rollchange.Origin{Key: config.Key, Registrar: registrar, Nonce: config.Nonce, ListDigest: config.Job.Spec().GetListDigest()}
 	r.mirror = r.export // so that after a crash the file alone is enough to finish the work elsewhere
 	if err = r.transact(r.takeIn); err == nil {
 		err = r.noteRecord(r.ID, config.Job)
@@ -197,14 +197,14 @@ func (r *Register) ofALostPoll() error {
 
 // Start numbers the voters that a poll has just been requested for, and returns their issuing, which is entered.
 // If an earlier run had signed the request, it is resumed, and a roll that is here already is kept, since it may have grown.
-func (r *Register) Start(ctx context.Context, voters roll.Roll, resumed bool) (*Issuing, error) {
-	u := &Issuing{Voters: voters, Serials: r.origin.serials(len(voters)), Entered: true}
+func (r *Register) Start(ctx context.Context, voters roll.Roll, resumed bool) (*rollchange.Issuing, error) {
+	u := &rollchange.Issuing{Voters: voters, Serials: r.origin.Serials(len(voters)), Entered: true}
 	if err := r.checkOwnNumber(u, resumed); err != nil || len(voters) == 0 {
 		return u, err
 	}
 	err := r.change(r.ID, func(tx *sql.Tx, p *Poll) error {
 		p.Nonce = r.header.Request
-		return p.enrol(tx, u.numbered())
+		return p.enrol(tx, u.Members())
 	})
 	if err != nil {
 		return nil, err
@@ -213,13 +213,13 @@ func (r *Register) Start(ctx context.Context, voters roll.Roll, resumed bool) (*
 }
 
 // checkOwnNumber looks for signs that an earlier poll had the same number and registrar.
-func (r *Register) checkOwnNumber(first *Issuing, resumed bool) error {
+func (r *Register) checkOwnNumber(first *rollchange.Issuing, resumed bool) error {
 	p, err := getPoll(r.db, r.ID)
 	if err != nil {
 		return err
 	}
 	there, err := p.holders(r.db, "")
-	isAnother := func(v Voter) bool { return v.Serial < first.end() && !isSame(v.Voter, first.Voters[v.Serial]) }
+	isAnother := func(v Member) bool { return v.Serial < first.End() && !isSame(v.Voter, first.Voters[v.Serial]) }
 	switch {
 	case err != nil, len(there) > 0 && p.Nonce != "":
 		return err

@@ -15,6 +15,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -44,13 +45,13 @@ type registerFile struct {
 	Revoked []uint32 `json:"revoked,omitempty"`
 	Renewed []uint32 `json:"renewed,omitempty"`
 	// These are as in a [Roll].
-	Revoking   []uint32      `json:"revoking,omitempty"`
-	Recalled   roll.Roll     `json:"recalled,omitempty"`
-	Reached    []string      `json:"reached,omitempty"`
-	Ledger     LedgerRoll    `json:"ledger,omitzero"`
-	Columns    *roll.Columns `json:"columns,omitempty"`
-	Corrected  FormerKeys    `json:"corrected,omitempty"`
-	Unfinished *Issuing      `json:"unfinished,omitempty"`
+	Revoking   []uint32              `json:"revoking,omitempty"`
+	Recalled   roll.Roll             `json:"recalled,omitempty"`
+	Reached    []string              `json:"reached,omitempty"`
+	Ledger     rollchange.Ledger     `json:"ledger,omitzero"`
+	Columns    *roll.Columns         `json:"columns,omitempty"`
+	Corrected  rollchange.FormerKeys `json:"corrected,omitempty"`
+	Unfinished *rollchange.Issuing   `json:"unfinished,omitempty"`
 }
 
 type registerEntry struct {
@@ -77,7 +78,7 @@ func (h registerHeader) fileName() string {
 }
 
 // parseRegisterFile also returns the file's members, by voter number.
-func parseRegisterFile(path string, data []byte, want registerHeader) (*registerFile, []Voter, error) {
+func parseRegisterFile(path string, data []byte, want registerHeader) (*registerFile, []Member, error) {
 	f := new(registerFile)
 	err := json.Unmarshal(data, f)
 	if f.Version > registerVersion { // which is read even if other fields have changed their types
@@ -90,11 +91,11 @@ func parseRegisterFile(path string, data []byte, want registerHeader) (*register
 	if u := f.Unfinished; u != nil && (len(u.Voters) == 0 || u.File == "") {
 		return nil, nil, notOurs
 	}
-	f.Revoked, f.Renewed = union(f.Revoked, nil), union(f.Renewed, nil)
-	var members []Voter
+	f.Revoked, f.Renewed = rollchange.Union(f.Revoked, nil), rollchange.Union(f.Renewed, nil)
+	var members []Member
 	places := map[uint32]bool{}
 	for serial, entry := range f.Voters {
-		v := Voter{ID: uint32(serial), Serial: uint32(serial), Generation: entry.Generation, Voter: entry.Voter}
+		v := Member{ID: uint32(serial), Serial: uint32(serial), Generation: entry.Generation, Voter: entry.Voter}
 		if _, isRevoked := slices.BinarySearch(f.Revoked, v.Serial); isRevoked || v.Weight == 0 {
 			continue
 		}
@@ -156,9 +157,10 @@ func (r *Register) importFile(tx *sql.Tx, p *Poll) error {
 }
 
 func (f *registerFile) asRoll(id int64) Roll {
-	r := Roll{
-		rollID: id, Nonce: f.Request, Issuing: f.Unfinished, Recalled: f.Recalled, Reached: f.Reached, Ledger: f.Ledger,
-		Replaced: f.Revoked, Revocations: f.Revoked, Revoking: f.Revoking, Former: map[uint32]roll.Voter{}, Columns: f.Columns, Corrected: f.Corrected,
+	r := Roll{rollID: id, Nonce: f.Request, Columns: f.Columns}
+	r.State = rollchange.State{
+		Issuing: f.Unfinished, Recalled: f.Recalled, Reached: f.Reached, Ledger: f.Ledger,
+		Replaced: f.Revoked, Revocations: f.Revoked, Revoking: f.Revoking, Former: map[uint32]roll.Voter{}, Corrected: f.Corrected,
 	}
 	for _, serial := range f.Revoked {
 		if int(serial) < len(f.Voters) && f.Voters[serial].Weight > 0 {
@@ -170,7 +172,7 @@ func (f *registerFile) asRoll(id int64) Roll {
 
 // covers reports whether nothing would be lost if f took the place of the other.
 func (f *registerFile) covers(other *registerFile) bool {
-	if other.Unfinished != nil || len(other.Voters) > len(f.Voters) || len(union(f.Revoked, other.Revoked)) > len(f.Revoked) {
+	if other.Unfinished != nil || len(other.Voters) > len(f.Voters) || len(rollchange.Union(f.Revoked, other.Revoked)) > len(f.Revoked) {
 		return false
 	}
 	isLost := func(v roll.Voter) bool { return !slices.Contains(f.Recalled, v) }
@@ -183,9 +185,9 @@ func isSame(a, b roll.Voter) bool {
 }
 
 // replaceMembers keeps the messages of those who stay as they were.
-func replaceMembers(tx *sql.Tx, p *Poll, had, members []Voter) error {
+func replaceMembers(tx *sql.Tx, p *Poll, had, members []Member) error {
 	for _, old := range had {
-		place, found := slices.BinarySearchFunc(members, old.Serial, func(v Voter, serial uint32) int { return cmp.Compare(v.Serial, serial) })
+		place, found := slices.BinarySearchFunc(members, old.Serial, func(v Member, serial uint32) int { return cmp.Compare(v.Serial, serial) })
 		if found && isSame(members[place].Voter, old.Voter) && (!p.keepsNumbers() || members[place].Generation <= old.Generation) {
 			continue
 		}
@@ -207,8 +209,8 @@ func replaceMembers(tx *sql.Tx, p *Poll, had, members []Voter) error {
 	return err
 }
 
-func (r *Register) describe(p *Poll, holders []Voter) *registerFile {
-	f := &registerFile{registerHeader: r.header, Revoked: p.retired(), Revoking: p.Revoking, Recalled: slices.Clone(p.Recalled), Reached: p.Reached, Ledger: p.Ledger}
+func (r *Register) describe(p *Poll, holders []Member) *registerFile {
+	f := &registerFile{registerHeader: r.header, Revoked: p.Retired(), Revoking: p.Revoking, Recalled: slices.Clone(p.Recalled), Reached: p.Reached, Ledger: p.Ledger}
 	f.Request, f.Voters = p.Nonce, make([]registerEntry, 0, len(holders)+len(p.Former))
 	f.Columns, f.Corrected = p.Columns, p.Corrected
 	put := func(serial uint32, entry registerEntry) {

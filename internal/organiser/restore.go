@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 )
 
 // takeBackup puts the attached backup in the place of the store.
@@ -52,11 +53,11 @@ func (p *Poll) passKey() string { return fmt.Sprint(p.ID, p.Number, p.Registrar)
 
 // holders are the voters who were added or given a new link after their poll's launch, and those whom that desk had recalled.
 type holders struct {
-	voters   []Voter
+	voters   []Member
 	recalled roll.Roll
 	replaced []uint32
 	// former has the addresses that they had, and admitted is the room that they take in a standing roll's poll.
-	former   FormerKeys
+	former   rollchange.FormerKeys
 	admitted organising.Size
 }
 
@@ -72,7 +73,7 @@ func spareHolders(s source) (map[string]holders, error) {
 			all[p.passKey()] = h
 		} else if err == nil && p.job.Spec() != nil && p.Standing == nil {
 			h := holders{recalled: p.Recalled, replaced: p.Replaced, former: p.Corrected}
-			h.voters, err = queryVoters(s, p.ID, "AND (v.serial >= ? OR generation > 0)", p.job.Spec().GetRollSize())
+			h.voters, err = p.holders(s, "AND (serial >= ? OR generation > 0)", p.job.Spec().GetRollSize())
 			all[p.passKey()] = h
 		} else if p.Number != 0 {
 			all[p.passKey()] = holders{admitted: p.Admitted}
@@ -83,22 +84,22 @@ func spareHolders(s source) (map[string]holders, error) {
 
 func keepHolders(tx *sql.Tx, p *Poll, h holders) error {
 	if p.Standing != nil {
-		p.Standing.Former.add(h.former)
+		p.Standing.Former.Add(h.former)
 		p.Admitted = organising.Size{Voters: max(p.Admitted.Voters, h.admitted.Voters), Weight: max(p.Admitted.Weight, h.admitted.Weight)}
 		return p.keepMembers(tx, h.voters)
 	}
-	p.Corrected.add(h.former)
+	p.Corrected.Add(h.former)
 	// A voter whom only the backup has recalled may be one of the holders, under another name, and would then count twice.
 	mayBeRecalled := slices.ContainsFunc(p.Recalled, func(v roll.Voter) bool { return !slices.Contains(h.recalled, v) })
 	if !mayBeRecalled {
-		p.Replaced = union(p.Replaced, h.replaced)
+		p.Replaced = rollchange.Union(p.Replaced, h.replaced)
 	}
 	for _, v := range h.voters {
 		if err := dropIfDone(tx, p, v); err != nil {
 			return err
 		}
 		if !mayBeRecalled {
-			if err := p.enrol(tx, slices.Values([]Voter{v})); err != nil {
+			if err := p.enrol(tx, slices.Values([]Member{v})); err != nil {
 				return err
 			}
 		}
@@ -120,10 +121,10 @@ func keepHolders(tx *sql.Tx, p *Poll, h holders) error {
 }
 
 // keepMembers also forgets a backup's unfinished amendment if the store had gone on from there.
-func (p *Poll) keepMembers(tx *sql.Tx, members []Voter) error {
+func (p *Poll) keepMembers(tx *sql.Tx, members []Member) error {
 	if a := p.Standing.Amendment; a != nil && len(a.Members) > 0 {
 		last := a.Members[len(a.Members)-1]
-		if slices.ContainsFunc(members, func(v Voter) bool { return v.ID == last.ID && v.Generation >= last.Generation }) {
+		if slices.ContainsFunc(members, func(v Member) bool { return v.ID == last.ID && v.Generation >= last.Generation }) {
 			p.Standing.Amendment = nil
 			if err := forgetStep(tx, p.Standing.Front); err != nil {
 				return err
@@ -134,7 +135,7 @@ func (p *Poll) keepMembers(tx *sql.Tx, members []Voter) error {
 }
 
 // dropIfDone forgets a backup's unfinished issuing if this holder shows that it was finished later.
-func dropIfDone(tx *sql.Tx, p *Poll, holder Voter) error {
+func dropIfDone(tx *sql.Tx, p *Poll, holder Member) error {
 	u := p.Issuing
 	if u == nil {
 		return nil

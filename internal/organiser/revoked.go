@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 )
 
 const errRevoked = Problem("This link has been revoked, and only the copy that replaced it has the new one.")
@@ -51,27 +52,15 @@ func (d *Desk) readRevoked(ctx context.Context, c *client.Client, id string, cou
 	if err != nil {
 		return err
 	}
-	isLost := func(serial uint32) bool { return sure && p.isRevoked(serial) && !slices.Contains(revoked, serial) }
-	return d.set(id, func(now *Poll) { now.Revocations = union(slices.DeleteFunc(now.Revocations, isLost), revoked) })
-}
-
-func union(a, b []uint32) []uint32 {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
-}
-
-func (p *Poll) isRevoked(serial uint32) bool {
-	_, found := slices.BinarySearch(p.Revocations, serial)
-	return found
-}
-
-// lacksLink reports whether the only link that the store could make for a voter has been revoked.
-func (p *Poll) lacksLink(v Voter) bool {
-	return p.isRevoked(v.Serial) || v.Generation < p.Ledger.Generations[v.Serial]
+	isLost := func(serial uint32) bool { return sure && p.IsRevoked(serial) && !slices.Contains(revoked, serial) }
+	return d.set(id, func(now *Poll) {
+		now.Revocations = rollchange.Union(slices.DeleteFunc(now.Revocations, isLost), revoked)
+	})
 }
 
 // withLinks leaves out the voters whose links are revoked, and fails if that is all of them.
 func (p *Poll) withLinks(voters []Voter) ([]Voter, error) {
-	live := slices.DeleteFunc(slices.Clone(voters), func(v Voter) bool { return v.Left || p.lacksLink(v) })
+	live := slices.DeleteFunc(slices.Clone(voters), func(v Voter) bool { return v.Left || p.LacksLink(v.Member) })
 	if len(live) == 0 && len(voters) > 0 {
 		return nil, errRevoked
 	}

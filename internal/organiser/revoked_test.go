@@ -1,14 +1,15 @@
 package organiser
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 )
 
 func (o *office) add(email string) error {
@@ -37,7 +38,7 @@ func TestADeskThatMissedReplacementsAddsNobodyUntilItIsToldWhereTheLinksWent(t *
 		o.refused(restored.Replace(t.Context(), o.id, 6, "third@example.org"), asks)
 		_, err = restored.Link(o.id, 5)
 		o.refused(err, "has been revoked")
-		if status, _ := restored.Status(o.id); !slices.Equal(status.Untold, []Untold{{old.Serial, address(5)}, {100, ""}}) {
+		if status, _ := restored.Status(o.id); !slices.Equal(status.Untold, []rollchange.Untold{{Number: old.Serial, Holder: address(5)}, {Number: 100}}) {
 			t.Errorf("the page asks about %v", status.Untold)
 		}
 		o.refused(restored.RecallReplacement(o.id, 101, ""), "knows of that link")
@@ -120,10 +121,16 @@ func TestAnUpgradedDeskAsksAboutItsOwnReplacementAfterAnAddition(t *testing.T) {
 	})
 }
 
+func (o *office) beginReplacing(voter uint32, email string) {
+	v, err := getVoter(o.db, o.id, voter)
+	o.must(err)
+	o.must(o.beginChange(o.Context(), o.id, rollchange.Request{Renew: &rollchange.Renewal{Who: rollchange.ByNumber(v.Serial), Email: email, DropsEmail: email == ""}}, nil))
+}
+
 // wantHeld requires that the issuing under way gives no link yet.
 func (o *office) wantHeld() {
 	o.Helper()
-	if refusal, err := o.settleIssuing(o.Context(), o.id); refusal != nil || !errors.Is(err, ErrHeld) {
+	if refusal, err := o.settleChange(o.Context(), o.id, context.WithCancel); refusal != nil || !errors.Is(err, ErrHeld) {
 		o.Fatalf("the refusal is %v, and the error is %v", refusal, err)
 	}
 	o.wantLinks("right@example.org", 0)
@@ -149,9 +156,7 @@ func TestAReplacementWaitsToBeToldWhomAnotherCopyAddedMeanwhile(t *testing.T) {
 	for theirs, links := range map[string]int{"right@example.org": 0, "unrelated@example.org": 1} {
 		onCarriedPoll(t, func(t *testing.T, o *office, _ *devnet.Network) {
 			other := o.elsewhere()
-			o.must(o.beginIssuing(t.Context(), o.id, func(c census) (*Issuing, error) {
-				return c.planReplacement(c.voters[5].Serial, "right@example.org", nil)
-			}))
+			o.beginReplacing(5, "right@example.org")
 			o.must(other.add(theirs))
 			o.wantHeld()
 			o.must(o.Recall(t.Context(), o.id, roll.Voter{Email: theirs, Weight: 1}))
@@ -167,9 +172,7 @@ func TestAnAdditionWaitsToBeToldWhomAnotherCopyMovedMeanwhile(t *testing.T) {
 	for theirs, links := range map[string]int{"right@example.org": 0, "unrelated@example.org": 1} {
 		onCarriedPoll(t, func(t *testing.T, o *office, _ *devnet.Network) {
 			other := o.elsewhere()
-			o.must(o.beginIssuing(t.Context(), o.id, func(c census) (*Issuing, error) {
-				return c.planAddition(Addition{Voters: roll.Roll{{Email: "right@example.org", Weight: 1}}})
-			}))
+			o.must(o.beginChange(t.Context(), o.id, rollchange.Request{Join: roll.Roll{{Email: "right@example.org", Weight: 1}}}, nil))
 			o.must(other.Replace(t.Context(), o.id, 5, theirs))
 			o.wantHeld()
 			o.must(o.RecallReplacement(o.id, 5, theirs))
@@ -177,26 +180,5 @@ func TestAnAdditionWaitsToBeToldWhomAnotherCopyMovedMeanwhile(t *testing.T) {
 			o.wantLinks("right@example.org", links)
 			other.wantLinks(theirs, 1)
 		})
-	}
-}
-
-// The latest copy has given right@example.org number 1, of which version 2 logs nothing.
-func TestAnOldStoreOfACarriedPollWithNoRollGivesNoSecondPass(t *testing.T) {
-	spec := &api.JobSpec{MaxVoters: 5, MaxWeight: 5, ClosesMs: time.Now().Add(time.Hour).UnixMilli()}
-	job := &api.Job{Id: 1, Stage: api.Stage_STAGE_VOTING, Requested: &api.Requested{Spec: spec}}
-	old := census{Poll: &Poll{job: job}, size: 1, voters: []Voter{{Voter: roll.Voter{Email: address(0), Weight: 1}}}}
-	old.Number = job.Id
-	if _, err := old.planAddition(Addition{Voters: roll.Roll{{Email: "right@example.org", Weight: 1}}, First: new(uint32(2))}); err == nil {
-		t.Error("one address gets two passes")
-	}
-	late := roll.Roll{{Email: "late@example.org", Weight: 1}}
-	for name, a := range map[string]Addition{
-		"the next number":    {Voters: late, First: new(uint32(1))},
-		"with consent":       {Voters: late, First: new(uint32(2)), DifferentPeople: true},
-		"for nobody by name": {Voters: roll.Roll{{Weight: 1}}, First: new(uint32(2))},
-	} {
-		if _, err := old.planAddition(a); err != nil {
-			t.Errorf("%s: %v", name, err)
-		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/protocol/price"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
@@ -30,7 +31,7 @@ Questions? {contact}
 
 func newRoll(id string, written plan.Poll) *Poll {
 	p := newPoll(written)
-	p.ID, p.IsRoll, p.Standing = id, true, &Standing{Front: id}
+	p.ID, p.IsRoll, p.Standing = id, true, &rollchange.Standing{Front: id}
 	p.Wording.Invitation = Text{"Your voting link: {title}", rollInvitation}
 	return p
 }

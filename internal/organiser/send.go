@@ -187,7 +187,7 @@ func (s *sender) handle(ctx context.Context, server post.Server, i *issuer, m wa
 		return s.mark(p, m, "dropped", "They had voted already.", time.Now())
 	case v.Serial != m.serial:
 		return s.mark(p, m, "dropped", "The link was replaced.", time.Now())
-	case p.lacksLink(v):
+	case p.LacksLink(v.Member):
 		return s.mark(p, m, "dropped", string(errRevoked), time.Now())
 	}
 	message := i.message(m.id, m.kind, v)

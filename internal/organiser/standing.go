@@ -9,33 +9,17 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 // A standing roll serves many polls with one link for each member. Its members are imported, listed and sent their links just
 // as a poll's voters are. So it has a row among the polls too, which IsRoll: one that asks nothing, and never closes.
-
-// Standing is what only a standing roll has.
-type Standing struct {
-	// Front is the id of the roll's own row among the polls, and Number is the network's, once the roll is made.
-	Front    string         `json:"front"`
-	Number   uint64         `json:"number,omitempty"`
-	Decimals count.Decimals `json:"decimals,omitempty"`
-	// Members does not count those who have left.
-	Members   uint32     `json:"members"`
-	Amendment *Amendment `json:"amendment,omitempty"`
-	Former    FormerKeys `json:"former,omitempty"`
-	// LeaversDated says that the history has those whom version 3.0 removed.
-	LeaversDated bool `json:"leavers_dated,omitempty"`
-	// HistoryFrom is the revision since which the history has every change. It is nil until that has one.
-	HistoryFrom *uint64 `json:"history_from,omitempty"`
-}
 
 var never = time.Date(2200, time.January, 1, 0, 0, 0, 0, time.UTC)
 
@@ -87,12 +71,12 @@ func (d *Desk) refreshRoll(ctx context.Context, c *client.Client, p *Poll) error
 
 // RollToMake returns the write for a standing roll of these members, and their crowds.
 func RollToMake(registrar ed25519.PrivateKey, members *roll.List) (*api.MakeRoll, organising.Crowds, error) {
-	h := newHeadcount(registrar, members.Groups)
+	h := rollchange.NewHeadcount(registrar, members.Groups)
 	err := members.Each(func(place uint32, v roll.Voter) error {
-		h.add(Voter{ID: place, Voter: v})
+		h.Add(Member{ID: place, Voter: v})
 		return nil
 	})
-	return &api.MakeRoll{Registrar: keyfile.Public(registrar), Size: h.numbers, ListDigest: h.digest(), Breakdowns: members.Groups}, h.crowds, err
+	return &api.MakeRoll{Registrar: keyfile.Public(registrar), Size: h.Numbers(), ListDigest: h.Digest(), Breakdowns: members.Groups}, h.Crowds(), err
 }
 
 // enrolFirst lists the members that a standing roll is made with, and refuses any others. Which numbers
@@ -109,12 +93,12 @@ func (r *Roll) enrolFirst(tx *sql.Tx, registrar ed25519.PrivateKey, members *rol
 	if _, err := tx.Exec("PRAGMA cache_size = -180000"); err != nil {
 		return err
 	}
-	h := newHeadcount(registrar, members.Groups)
+	h := rollchange.NewHeadcount(registrar, members.Groups)
 	var readErr error
-	err = r.enrol(tx, func(yield func(Voter) bool) {
+	err = r.enrol(tx, func(yield func(Member) bool) {
 		readErr = members.Each(func(place uint32, v roll.Voter) error {
-			member := Voter{ID: place, Serial: serials[place], Voter: h.spelt(v)}
-			if h.add(member); !yield(member) {
+			member := Member{ID: place, Serial: serials[place], Voter: h.Spelt(v)}
+			if h.Add(member); !yield(member) {
 				return context.Canceled
 			}
 			return nil
@@ -123,10 +107,10 @@ func (r *Roll) enrolFirst(tx *sql.Tx, registrar ed25519.PrivateKey, members *rol
 	switch {
 	case err != nil:
 		return err
-	case readErr == nil && !h.matches(digest):
-		return RollError{Obstacle: OtherFirstRoll}
+	case readErr == nil && !h.Matches(digest):
+		return rollchange.Error{Obstacle: rollchange.OtherFirstRoll}
 	}
-	r.Standing.Decimals, r.Standing.Members = members.Decimals, h.numbers
+	r.Standing.Decimals, r.Standing.Members = members.Decimals, h.Numbers()
 	return readErr
 }
 
@@ -143,25 +127,25 @@ func (d *Desk) readStanding(ctx context.Context, c *client.Client, id string) (*
 }
 
 // electorate returns whom a new poll on a standing roll would be for, and refuses a store that cannot tell.
-// Beside a [RollError] it still gives those whom the store has.
+// Beside a [rollchange.Error] it still gives those whom the store has.
 func (d *Desk) electorate(front string) (e plan.Electorate, err error) {
 	err = d.transact(func(tx *sql.Tx) error {
 		p, err := getPoll(tx, front)
 		if err != nil {
 			return err
 		}
-		h, err := p.countHeads(tx, d.registrar(p), nil)
+		h, err := p.countHeads(tx, d.registrar(p))
 		if err != nil {
 			return err
 		}
 		spec := p.job.Spec()
 		e.Roll = &api.VoterRoll{Id: p.Number, Registrar: spec.GetRegistrar(), Breakdowns: spec.GetBreakdowns(), Revision: p.Ledger.Revision, Size: p.Ledger.Size}
-		e.Crowds, e.Decimals = h.crowds, p.Standing.Decimals
+		e.Crowds, e.Decimals = h.Crowds(), p.Standing.Decimals
 		switch {
-		case p.Standing.Amendment.isUnsettled():
-			return RollError{Obstacle: BeingAmended}
-		case !h.matches(p.Ledger.Digest):
-			return RollError{Obstacle: StaleRoll}
+		case p.Standing.Amendment.IsUnsettled():
+			return rollchange.Error{Obstacle: rollchange.BeingAmended}
+		case !h.Matches(p.Ledger.Digest):
+			return rollchange.Error{Obstacle: rollchange.StaleRoll}
 		}
 		return nil
 	})
@@ -170,7 +154,7 @@ func (d *Desk) electorate(front string) (e plan.Electorate, err error) {
 
 // takeUpStandingLinks is [Poll.takeUpLinks] for a standing roll.
 func (p *Poll) takeUpStandingLinks(tx *sql.Tx, registrar ed25519.PrivateKey) error {
-	var behind []Voter
+	var behind []Member
 	for serial, generation := range p.Ledger.Generations {
 		holders, err := p.holders(tx, "AND serial = ? AND generation < ?", serial, generation)
 		if err != nil {
@@ -185,8 +169,8 @@ func (p *Poll) takeUpStandingLinks(tx *sql.Tx, registrar ed25519.PrivateKey) err
 	if err != nil {
 		return err
 	}
-	h, err := front.countHeads(tx, registrar, nil)
-	if err != nil || !h.matches(p.Ledger.Digest) {
+	h, err := front.countHeads(tx, registrar)
+	if err != nil || !h.Matches(p.Ledger.Digest) {
 		return err
 	}
 	for i, v := range behind {
@@ -196,7 +180,7 @@ func (p *Poll) takeUpStandingLinks(tx *sql.Tx, registrar ed25519.PrivateKey) err
 }
 
 // putMembers adds each, or changes one who has an earlier link. What was sent with that link no longer counts.
-func (r *Roll) putMembers(tx *sql.Tx, members []Voter) error {
+func (r *Roll) putMembers(tx *sql.Tx, members []Member) error {
 	for _, v := range members {
 		if err := r.keepSignin(tx, v); err != nil {
 			return err
@@ -217,4 +201,13 @@ func (r *Roll) putMembers(tx *sql.Tx, members []Voter) error {
 		}
 	}
 	return tx.QueryRow("SELECT count(*) FROM members WHERE roll = ? AND weight > 0", r.rollID).Scan(&r.Standing.Members)
+}
+
+// countHeads is for a standing roll's own row.
+func (p *Poll) countHeads(s source, registrar ed25519.PrivateKey) (h *rollchange.Headcount, err error) {
+	h = rollchange.NewHeadcount(registrar, p.job.Spec().GetBreakdowns())
+	for v := range p.each(s, &err) {
+		h.Add(v)
+	}
+	return h, err
 }

@@ -2,7 +2,6 @@ package organiser
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"database/sql"
@@ -11,6 +10,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -73,7 +73,7 @@ func (r *Register) StartStanding(made *api.VoterRoll, members *roll.List, writte
 }
 
 // Members hands over those who have not left, some at a time.
-func (r *Register) Members(take func([]Voter) error) error {
+func (r *Register) Members(take func([]Member) error) error {
 	p, err := getPoll(r.db, r.ID)
 	if err != nil {
 		return err
@@ -89,28 +89,11 @@ func (r *Register) Electorate(ctx context.Context) (plan.Electorate, error) {
 	return r.electorate(r.ID)
 }
 
-// A command amends a roll in steps: [Register.BeginAmendment], [Register.SettleAmendment], writing the passes, and [Register.EndAmendment].
-
-// BeginAmendment lets to set the amendment's File and Asked before it is stored, or refuse it.
-func (r *Register) BeginAmendment(ctx context.Context, edit Edit, to func(a *Amendment, revision uint64) error) error {
-	return r.beginAmendment(ctx, r.ID, edit, to)
-}
-
 // Amendment returns the one that has begun and not ended, or nil.
-func (r *Register) Amendment() (*Amendment, error) {
+func (r *Register) Amendment() (*rollchange.Amendment, error) {
 	p, err := getPoll(r.db, r.ID)
 	if err != nil {
 		return nil, err
 	}
 	return p.Standing.Amendment, nil
-}
-
-// SettleAmendment has the network make it. After an error it is still under way, and after a refusal it is given up.
-func (r *Register) SettleAmendment(ctx context.Context, limit Limit) (refusal, err error) {
-	return r.settleAmendment(ctx, r.ID, limit)
-}
-
-// EndAmendment forgets it, once its passes are written.
-func (r *Register) EndAmendment() error {
-	return r.set(r.ID, func(p *Poll) { p.Columns, p.Standing.Amendment = cmp.Or(p.Standing.Amendment.Columns, p.Columns), nil })
 }

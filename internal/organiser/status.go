@@ -11,6 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -54,7 +55,7 @@ type Status struct {
 	// Unlisted is how many were added whom the desk does not know of. Until [Desk.Recall] has them, no more can be.
 	Unlisted int `json:"unlisted_voters,omitempty"`
 	// Untold holds up additions too, until [Desk.RecallReplacement] has had each.
-	Untold []Untold `json:"untold,omitempty"`
+	Untold []rollchange.Untold `json:"untold,omitempty"`
 	// Messages counts the voters by the state of their latest message. It has "no-address" and "none" too.
 	Messages map[string]int `json:"messages,omitempty"`
 	Progress Progress       `json:"progress"`
@@ -156,29 +157,27 @@ func (d *Desk) Status(id string) (Status, error) {
 	}
 	c, unread := d.glance(p, size)
 	if p.Stage() == Voting {
-		s.Unlisted, s.Untold = c.unlisted(), c.untold()
+		s.Unlisted, s.Untold = c.Unlisted(), c.Untold()
 	}
-	c.public = p.shownRoll()
-	s.Voters += c.unlisted() // they can vote, though this store cannot name them
+	c.Counted = p.CountIn(p.job)
+	s.Voters += c.Unlisted() // they can vote, though this store cannot name them
 	if p.Issuing == nil {
-		s.Spare = c.spare()
+		s.Spare = c.Spare()
 	}
 	return s, cmp.Or(err, unread)
 }
 
 // glance is a census for a status, which is asked for often. Where voters keep their
 // numbers, it reads only those whose link was replaced, and the one with the last number.
-func (d *Desk) glance(p *Poll, size int) (census, error) {
+func (d *Desk) glance(p *Poll, size int) (rollchange.Census, error) {
 	condition, args := "", []any{}
 	if p.keepsNumbers() {
 		replaced, _ := json.Marshal(slices.Collect(maps.Keys(p.Ledger.Generations))) // numbers cannot fail
-		condition = "AND v.serial IN (SELECT value FROM json_each(?) UNION SELECT max(serial) FROM members WHERE roll = ?)"
+		condition = "AND serial IN (SELECT value FROM json_each(?) UNION SELECT max(serial) FROM members WHERE roll = ?)"
 		args = []any{string(replaced), p.rollID}
 	}
-	voters, err := queryVoters(d.db, p.ID, condition, args...)
-	c := d.census(p, voters, d.bestRoll(p))
-	c.size = size
-	return c, err
+	holders, err := p.holders(d.db, condition, args...)
+	return d.rollOf(p, slices.Values(holders), d.bestRoll(p)).Glance(size), err
 }
 
 // Sending is for a caller that follows the mail closely. Of what [Desk.List] leaves out, it counts only

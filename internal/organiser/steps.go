@@ -8,9 +8,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/protocol/price"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -18,13 +18,7 @@ import (
 // A large amendment takes many writes, and the ledger cannot take one back. So it begins only if the account can pay for all,
 // and once one is made it is finished, never given up. Until then the roll makes no poll and takes no other change.
 
-// A step is one write, for the members up to End. It has no Change if another copy of the store has made that.
-type step struct {
-	Change *Change `json:"change,omitempty"`
-	End    int     `json:"end"`
-}
-
-// stepFile has the [Change] that was signed last. It is kept apart from the amendment, which is too large to store again at each step.
+// stepFile has the [rollchange.Change] that was signed last. It is kept apart from the amendment, which is too large to store again at each step.
 const stepFile = "step"
 
 func forgetStep(tx *sql.Tx, front string) error {
@@ -47,38 +41,23 @@ func (e HalfMadeError) Error() string {
 
 func (e HalfMadeError) Unwrap() error { return e.Cause }
 
-// raisedBy returns members' generations as the ledger wants them.
-func raisedBy(members []Voter) (raised []*api.Generation) {
-	for _, v := range members {
-		if v.Generation > 0 {
-			raised = append(raised, &api.Generation{Serial: v.Serial, Generation: v.Generation})
-		}
-	}
-	slices.SortFunc(raised, func(a, b *api.Generation) int { return cmp.Compare(a.Serial, b.Serial) })
-	return raised
-}
-
-// settleAmendment needs what beginAmendment does. After an error it is still under way, and after a refusal it is given up.
-func (d *Desk) settleAmendment(ctx context.Context, front string, limit Limit) (refusal, err error) {
-	p, err := getPoll(d.db, front)
-	if err != nil || p.Standing.Amendment == nil {
-		return nil, err
-	}
-	a := p.Standing.Amendment
+// settleAmendment is [Desk.settleChange] for a standing roll.
+func (d *Desk) settleAmendment(ctx context.Context, p *Poll, limit Limit) (refusal, err error) {
+	front, a := p.ID, p.Standing.Amendment
 	made, failure := d.takeSteps(ctx, p, limit)
 	isRefused := failure != nil && p.isHopeless(failure)
 	err = d.change(front, func(tx *sql.Tx, p *Poll) error {
 		if err := p.enterSteps(tx, d.registrar(p), a, made); err != nil {
 			return err
 		}
-		_, isOvertaken := errors.AsType[RollError](failure) // by a copy that has taken the roll over, and so has the last word
+		_, isOvertaken := errors.AsType[rollchange.Error](failure) // by a copy that has taken the roll over, and so has the last word
 		switch p.Standing.Amendment = a; {
 		case failure != nil && !isRefused:
 			return nil
 		case isRefused && a.Entered > 0 && !isOvertaken:
 			a.Steps[0].Change.Write, failure = nil, HalfMadeError{a.Entered, len(a.Members), failure}
 		case isRefused && a.Entered > 0:
-			refusal, failure = RollError{Obstacle: StaleRoll}, nil
+			refusal, failure = rollchange.Error{Obstacle: rollchange.StaleRoll}, nil
 			p.Standing.Amendment, p.Notice = nil, Explain(refusal)
 		case isRefused:
 			refusal, failure = failure, nil
@@ -96,7 +75,7 @@ func (d *Desk) settleAmendment(ctx context.Context, front string, limit Limit) (
 
 // takeSteps returns how many of the amendment's steps the ledger has made.
 func (d *Desk) takeSteps(ctx context.Context, p *Poll, limit Limit) (made int, err error) {
-	var signed *Change
+	var signed *rollchange.Change
 	if err := getJSON(d.db, &signed, "SELECT content FROM files WHERE poll = ? AND name = ?", p.ID, stepFile); err != nil {
 		return 0, err
 	}
@@ -117,7 +96,7 @@ func (d *Desk) takeSteps(ctx context.Context, p *Poll, limit Limit) (made int, e
 	return len(a.Steps), nil
 }
 
-func (d *Desk) takeStep(ctx context.Context, p *Poll, change *Change, members []Voter, limit Limit) error {
+func (d *Desk) takeStep(ctx context.Context, p *Poll, change *rollchange.Change, members []Member, limit Limit) error {
 	ctx, cancel := limit(ctx)
 	defer cancel()
 	if a := p.Standing.Amendment; len(a.Steps) > 1 && a.Entered == 0 && change == a.Steps[0].Change && change.Write == nil {
@@ -125,7 +104,7 @@ func (d *Desk) takeStep(ctx context.Context, p *Poll, change *Change, members []
 			return err
 		}
 	}
-	return d.changeRoll(ctx, p, change, raisedBy(members), func() error {
+	return d.changeRoll(ctx, p, change, rollchange.Raised(members), func() error {
 		signed, err := json.Marshal(change)
 		if err != nil {
 			return err
@@ -135,7 +114,7 @@ func (d *Desk) takeStep(ctx context.Context, p *Poll, change *Change, members []
 }
 
 // checkFunds goes by the least that the steps can cost.
-func (d *Desk) checkFunds(ctx context.Context, a *Amendment) error {
+func (d *Desk) checkFunds(ctx context.Context, a *rollchange.Amendment) error {
 	c, err := d.connect()
 	if err != nil {
 		return err
@@ -150,7 +129,7 @@ func (d *Desk) checkFunds(ctx context.Context, a *Amendment) error {
 	}
 	var units, from int
 	for _, next := range a.Steps {
-		units, from = units+max(len(raisedBy(a.Members[from:next.End])), 1), next.End
+		units, from = units+max(len(rollchange.Raised(a.Members[from:next.End])), 1), next.End
 	}
 	cost := price.Generations(settings.Settings, uint32(units), 0)
 	balance, err := c.Balance(ctx, keyfile.Public(payer))
@@ -161,7 +140,7 @@ func (d *Desk) checkFunds(ctx context.Context, a *Amendment) error {
 }
 
 // enterSteps takes so many steps off the amendment, and gives the store their members.
-func (p *Poll) enterSteps(tx *sql.Tx, registrar ed25519.PrivateKey, a *Amendment, made int) error {
+func (p *Poll) enterSteps(tx *sql.Tx, registrar ed25519.PrivateKey, a *rollchange.Amendment, made int) error {
 	if made == 0 {
 		return nil
 	}
@@ -169,7 +148,7 @@ func (p *Poll) enterSteps(tx *sql.Tx, registrar ed25519.PrivateKey, a *Amendment
 	for _, next := range a.Steps[:made] {
 		members := a.Members[a.Entered:next.End]
 		if next.Change != nil {
-			p.Ledger.note(next.Change, raisedBy(members))
+			p.Ledger.Note(next.Change, rollchange.Raised(members))
 		}
 		if err := p.noteHistory(tx, next.Change, members, a.Remakes); err != nil {
 			return err
@@ -192,10 +171,20 @@ func (p *Poll) enterSteps(tx *sql.Tx, registrar ed25519.PrivateKey, a *Amendment
 		return err
 	}
 	for _, v := range before {
-		p.Standing.Former.note(v, a.Members[first].Voter)
+		p.Standing.Former.Note(v, a.Members[first].Voter)
 	}
-	if err := cmp.Or(a.noteAdmitted(tx), p.putMembers(tx, a.Members[first:a.Entered])); err != nil {
+	if err := cmp.Or(noteAdmitted(tx, a), p.putMembers(tx, a.Members[first:a.Entered])); err != nil {
 		return err
 	}
 	return cmp.Or(p.takeUpLinks(tx, registrar), inviteNewLink(tx, p, a.Members[first].ID))
+}
+
+// noteAdmitted passes over the polls that this store lacks.
+func noteAdmitted(tx *sql.Tx, a *rollchange.Amendment) error {
+	for id, size := range a.Admitted {
+		if err := putJSON(tx, "UPDATE polls SET record = json_set(record, '$.admitted', json(?2)) WHERE id = ?1", id, size); err != nil {
+			return err
+		}
+	}
+	return nil
 }

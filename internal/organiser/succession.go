@@ -1,9 +1,6 @@
 package organiser
 
-import (
-	"database/sql"
-	"slices"
-)
+import "database/sql"
 
 // An address can pass to a successor, who then holds its voter number. If that number has voted, the one
 // who had it is like a leaver who has voted: under any other number they would count twice.
@@ -16,13 +13,8 @@ const successionsSchema = `
 
 const dropStraySuccessions = "DELETE FROM main.successions WHERE front NOT IN (SELECT id FROM main.polls);"
 
-// isSuccession cannot tell a successor from a corrected name.
-func (c memberChange) isSuccession() bool {
-	return c.before != nil && c.before.Name != "" && c.before.Name != c.after.Name && c.before.Likeness() != c.after.Likeness()
-}
-
 // noteSuccessions comes once the ledger has the amendment's first write.
-func (p *Poll) noteSuccessions(tx *sql.Tx, predecessors []Voter) error {
+func (p *Poll) noteSuccessions(tx *sql.Tx, predecessors []Member) error {
 	for _, v := range predecessors {
 		if _, err := tx.Exec("INSERT OR IGNORE INTO successions VALUES (?, ?, ?, ?)", p.Standing.Front, int64(p.Ledger.Revision), v.ID, v.Name); err != nil {
 			return err
@@ -31,12 +23,8 @@ func (p *Poll) noteSuccessions(tx *sql.Tx, predecessors []Voter) error {
 	return nil
 }
 
-// predecessors returns those who may have voted in an open poll, and whose place another has taken since.
-func (p *Poll) predecessors(s source, shifts map[uint32]shift) ([]Voter, error) {
-	all, err := list(s, func(v *Voter) []any { return []any{&v.ID, &v.Name} },
+// predecessors returns those whose place another has taken since a poll's launch.
+func (p *Poll) predecessors(s source) ([]Member, error) {
+	return list(s, func(v *Member) []any { return []any{&v.ID, &v.Name} },
 		"SELECT id, name FROM successions WHERE front = ? AND until > ? ORDER BY until", p.Standing.Front, int64(p.job.Spec().GetRollRevision()))
-	return slices.DeleteFunc(all, func(v Voter) bool {
-		moved, isKnown := shifts[v.ID]
-		return isKnown && !moved.now.Voted && !p.lacksTurnout()
-	}), err
 }

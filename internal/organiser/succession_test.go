@@ -7,13 +7,14 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 )
 
 func member(name, email string) roll.Voter { return roll.Voter{Name: name, Email: email, Weight: 1} }
 
 // clubWith is the whole club, with this name at Ann's address.
-func clubWith(name string, more ...roll.Voter) Edit {
-	return Edit{IsWhole: true, Many: true, Join: append(roll.Roll{member(name, "ann@example.org"), member("Bo", "bo@example.org"), member("Cy Lée", "")}, more...)}
+func clubWith(name string, more ...roll.Voter) rollchange.Request {
+	return rollchange.Request{IsWhole: true, Many: true, Join: append(roll.Roll{member(name, "ann@example.org"), member("Bo", "bo@example.org"), member("Cy Lée", "")}, more...)}
 }
 
 // openMotionWith has one member vote in a new motion.
@@ -49,7 +50,7 @@ func TestAPredecessorWhoHasVotedCountsAsALeaver(t *testing.T) {
 				o.openMotionWith(front, 0)
 				succeed(o, front)
 				o.refused(o.adding("", "own@example.org"), "Ann Berg has left")
-				o.must(o.AddVoterWith(o.Context(), front, member("", "own@example.org"), Consent{DifferentPeople: true}))
+				o.must(o.AddVoterWith(o.Context(), front, member("", "own@example.org"), rollchange.Consent{DifferentPeople: true}))
 			})
 		})
 	}
@@ -116,7 +117,7 @@ func TestAnAdditionThatRepeatsAMemberIsAskedAbout(t *testing.T) {
 		front := o.makeRollCalmly()
 		o.stop()
 		o.refused(o.adding("", "'bo@example.org'"), "has a link already")
-		edit := Edit{Join: clubWith("Ann Berg", member("Ann Berg", "ann@work.example")).Join}
+		edit := rollchange.Request{Join: clubWith("Ann Berg", member("Ann Berg", "ann@work.example")).Join}
 		o.refused(o.Amend(o.Context(), front, edit), "has a link already")
 		edit.DifferentPeople = true
 		o.must(o.Amend(o.Context(), front, edit))

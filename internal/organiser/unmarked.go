@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"slices"
 
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/protocol/price"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
@@ -13,12 +14,12 @@ import (
 // marked before the roll's next poll. That changes no member, so nothing is stored first: the store takes up what the log shows.
 
 // unmarkedLeavers returns them with the generations that would mark them.
-func (p *Poll) unmarkedLeavers(s source) ([]Voter, error) {
+func (p *Poll) unmarkedLeavers(s source) ([]Member, error) {
 	if p.Standing == nil || len(p.Ledger.Generations) == 0 {
 		return nil, nil
 	}
 	gone, err := p.holders(s, "AND weight = 0")
-	gone = slices.DeleteFunc(gone, func(v Voter) bool { return records.IsVacant(p.Ledger.Generations[v.Serial]) })
+	gone = slices.DeleteFunc(gone, func(v Member) bool { return records.IsVacant(p.Ledger.Generations[v.Serial]) })
 	for i, v := range gone {
 		gone[i].Generation = records.NextGeneration(p.Ledger.Generations[v.Serial], true)
 	}
@@ -54,15 +55,15 @@ func (d *Desk) MarkLeavers(ctx context.Context, front string, revision uint64) (
 		return 0, err
 	}
 	for some := range slices.Chunk(gone, records.MaxGenerations) {
-		change := &Change{Follows: revision, Size: p.Ledger.Size, Digest: p.Ledger.Digest}
-		if err := d.changeRoll(ctx, p, change, raisedBy(some), func() error { return nil }); err != nil {
+		change := &rollchange.Change{Follows: revision, Size: p.Ledger.Size, Digest: p.Ledger.Digest}
+		if err := d.changeRoll(ctx, p, change, rollchange.Raised(some), func() error { return nil }); err != nil {
 			return 0, err
 		}
 		err := d.change(front, func(tx *sql.Tx, p *Poll) error {
 			if p.Standing.HistoryFrom == nil {
 				p.Standing.HistoryFrom = &change.Follows
 			}
-			p.Ledger.note(change, raisedBy(some))
+			p.Ledger.Note(change, rollchange.Raised(some))
 			return p.putMembers(tx, some)
 		})
 		if err != nil {

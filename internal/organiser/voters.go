@@ -5,18 +5,16 @@ import (
 	"strings"
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
-	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
+// A Member is on a roll, whatever its polls.
+type Member = rollchange.Member
+
 // A Voter belongs to a launched poll.
 type Voter struct {
-	// ID never changes, and is in the order of the roll. Serial is the voter number of their present link.
-	ID     uint32 `json:"id"`
-	Serial uint32 `json:"number"`
-	// Generation is how often their link has been replaced.
-	Generation uint32 `json:"generation,omitempty"`
-	roll.Voter
+	Member
 	Voted bool `json:"voted"`
 	// Revoked says that the desk lacks their present link, and so cannot tell if they have voted. Only [Desk.Voters] sets it.
 	Revoked bool `json:"revoked,omitempty"`
@@ -103,7 +101,7 @@ func (d *Desk) Voters(id, selection, search string) ([]Voter, error) {
 	}
 	for i, v := range voters {
 		voters[i].Unread = lacksSome && !v.Voted
-		voters[i].Revoked = !v.Left && p.lacksLink(v) && !p.Issuing.replaces(v.Serial)
+		voters[i].Revoked = !v.Left && p.LacksLink(v.Member) && !p.Issuing.IsReplacing(v.Serial)
 	}
 	search = records.Searchable(strings.TrimSpace(search))
 	return slices.DeleteFunc(voters, func(v Voter) bool {

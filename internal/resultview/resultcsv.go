@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
 // The column of counts lists a scale's steps from the lowest, or a ranking's row of the pairwise matrix, for programs.
@@ -63,7 +64,7 @@ func (s *resultSheet) addColumn(label, text string) {
 
 func (s *resultSheet) addGroup(g groupResult) {
 	if g.Withheld {
-		s.rows = append(s.rows, resultRow{cells: []string{1: "(withheld)", 9: organiser.Cell(g.label())}})
+		s.rows = append(s.rows, resultRow{cells: []string{1: "(withheld)", 9: roll.EscapeFormula(g.label())}})
 		return
 	}
 	for _, q := range g.Questions {
@@ -72,8 +73,8 @@ func (s *resultSheet) addGroup(g groupResult) {
 			if o.Place > 0 {
 				place = fmt.Sprint(o.Place)
 			}
-			cells := []string{organiser.Cell(q.Text), organiser.Cell(o.Option), fmt.Sprint(o.Total),
-				ifAny(o.Mean), ifAny(o.Median), ifAny(o.Variance), string(o.Answered), place, counts, organiser.Cell(g.label())}
+			cells := []string{roll.EscapeFormula(q.Text), roll.EscapeFormula(o.Option), fmt.Sprint(o.Total),
+				ifAny(o.Mean), ifAny(o.Median), ifAny(o.Variance), string(o.Answered), place, counts, roll.EscapeFormula(g.label())}
 			s.rows = append(s.rows, resultRow{cells, s.label(q, i, o)})
 		}
 	}
@@ -83,7 +84,7 @@ func (s *resultSheet) addGroup(g groupResult) {
 func (s *resultSheet) label(q QuestionResult, option int, o optionResult) map[string]string {
 	labelled := map[string]string{}
 	add := func(label string, figure any) {
-		label = organiser.Cell(label)
+		label = roll.EscapeFormula(label)
 		labelled[label] = fmt.Sprint(figure)
 		if !slices.Contains(s.labels, label) {
 			s.labels = append(s.labels, label)

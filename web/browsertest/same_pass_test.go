@@ -10,6 +10,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -29,7 +30,7 @@ func TestAMemberHasTheSameNumberFromEveryProgram(t *testing.T) {
 	spec.Registrar = keyfile.Public(n.Treasury)
 	for _, listed := range []roll.Roll{members, nil} {
 		nonce := records.NewNonce()
-		spec.ListDigest = organiser.FirstListDigest(n.Treasury, n.Treasury, nonce, listed)
+		spec.ListDigest = rollchange.FirstListDigest(n.Treasury, n.Treasury, nonce, listed)
 		request, err := organising.New(n.client).SignRequestWith(ctx, n.Treasury, spec, nonce)
 		must(t, err)
 		_, err = n.client.Settle(ctx, request)

@@ -25,6 +25,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -176,7 +177,7 @@ func (cr *creation) sign(ctx context.Context, s *command.Session, c *client.Clie
 	}
 	registrar := cr.issuer.newRegistrar(nonce)
 	spec.Registrar = keyfile.Public(registrar)
-	spec.ListDigest = organiser.FirstListDigest(cr.issuer.key, registrar, nonce, list.Roll)
+	spec.ListDigest = rollchange.FirstListDigest(cr.issuer.key, registrar, nonce, list.Roll)
 	return organising.New(c).SignDescribed(ctx, key, spec, cr.plan.Details(), nonce)
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/resultview"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -85,7 +86,7 @@ func (i *issuer) findSites(ctx context.Context, s *command.Session, c *client.Cl
 }
 
 // issue writes the passes of an issuing that the register has entered.
-func (i *issuer) issue(ctx context.Context, s *command.Session, c *client.Client, id uint64, register *organiser.Register, u *organiser.Issuing, list rollView) (issuedView, error) {
+func (i *issuer) issue(ctx context.Context, s *command.Session, c *client.Client, id uint64, register *organiser.Register, u *rollchange.Issuing, list rollView) (issuedView, error) {
 	voters, err := register.Passes(u)
 	issued := issuedView{Poll: id, Issued: len(voters), FirstSerial: u.First, list: list}
 	if err != nil || len(voters) == 0 {

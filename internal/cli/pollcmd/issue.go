@@ -19,6 +19,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 )
 
 // A lateIssue is of passes for a poll that exists.
@@ -162,7 +163,7 @@ func (l *lateIssue) resumeOrBegin(ctx context.Context, s *command.Session) error
 		}
 		// One that was overtaken has changed nothing, and is planned again.
 		err := l.finish(ctx, s, l.list)
-		if refusal, _ := errors.AsType[organiser.RollError](err); refusal.Obstacle != organiser.Overtaken {
+		if refusal, _ := errors.AsType[rollchange.Error](err); refusal.Obstacle != rollchange.Overtaken {
 			return err
 		}
 	default:
@@ -178,10 +179,12 @@ func (l *lateIssue) begin(ctx context.Context, s *command.Session) (err error) {
 	case l.recall:
 		return l.tell(ctx, s)
 	case l.replace != "":
-		err = l.register.ReplacePass(ctx, l.replace, l.address, l.first, l.source.DifferentPeople, l.destination)
+		err = l.register.Begin(ctx, rollchange.Request{
+			Renew: &rollchange.Renewal{Who: l.replace, Email: l.address}, First: l.first, DifferentPeople: l.source.DifferentPeople,
+		}, l.destination)
 	default:
-		err = l.register.Add(ctx, organiser.Addition{
-			Voters: l.list.Roll, First: l.first, HasWeights: l.list.Columns.Weight != 0, HasGroups: l.list.Columns.Group != 0,
+		err = l.register.Begin(ctx, rollchange.Request{
+			Join: l.list.Roll, First: l.first, NoWeights: l.list.Columns.Weight == 0, NoGroups: l.list.Columns.Group == 0,
 			VotesMayShow: l.votesMayShow, DifferentPeople: l.source.DifferentPeople, Check: l.checkWeighed,
 		}, l.destination)
 	}
@@ -228,7 +231,7 @@ func (v recalledView) WriteText(w io.Writer) {
 }
 
 // checkWeighed refuses to weigh newcomers otherwise than the poll's voters, only because of what their columns are called.
-func (l *lateIssue) checkWeighed(members, _ roll.Roll) error {
+func (l *lateIssue) checkWeighed(members roll.Roll) error {
 	list := l.list
 	isWeighted := slices.ContainsFunc(members, func(v roll.Voter) bool { return v.Weight != 1 })
 	if !isWeighted && len(members) > 0 && l.source.WeightColumn == "" && l.source.first.Weight == "" && list.Roll.Weight() != uint64(len(list.Roll)) {

@@ -17,6 +17,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 )
 
 // An issuing stays in the register until its passes are written, so any "poll issue" can finish one that was cut short.
@@ -30,7 +31,7 @@ func (l *lateIssue) finish(ctx context.Context, s *command.Session, list rollVie
 	if err != nil {
 		return err
 	}
-	refusal, err := l.register.Settle(ctx)
+	refusal, err := l.register.Settle(ctx, context.WithCancel)
 	if api.ReasonOf(refusal) == api.Reason_REASON_ALREADY_VOTED {
 		refusal = command.WithHint(refusal, "a vote cannot be taken back, so no new pass was issued")
 	}
@@ -93,7 +94,7 @@ func (l *lateIssue) finishAnother(ctx context.Context, s *command.Session) error
 
 // resumes reports whether this is the command that began an issuing. It may name another file only
 // if the first never had the passes: "--voters 1" for the next voter looks just the same.
-func (l *lateIssue) resumes(u *organiser.Issuing) bool {
+func (l *lateIssue) resumes(u *rollchange.Issuing) bool {
 	if u.Asked != l.digest() || (l.first != nil && *l.first != u.First && u.Generation() == 0) {
 		return false
 	}
@@ -110,12 +111,12 @@ func (l *lateIssue) namesVoters() bool {
 }
 
 // isWritten reports whether an issuing's file has its passes, which somebody may then have been sent.
-func (l *lateIssue) isWritten(u *organiser.Issuing) bool {
+func (l *lateIssue) isWritten(u *rollchange.Issuing) bool {
 	text, err := os.ReadFile(u.File)
 	if err != nil {
 		return command.IsMisread(err)
 	}
-	first := organiser.Voter{Serial: u.First, Generation: u.Generation(), Voter: u.Voters[0]}
+	first := rollchange.Member{Serial: u.First, Generation: u.Generation(), Voter: u.Voters[0]}
 	if len(u.Serials) > 0 {
 		first.Serial = u.Serials[0]
 	}
@@ -128,7 +129,8 @@ func (l *lateIssue) digest() string {
 }
 
 // destination is the [organiser.Destination] of this command's passes.
-func (l *lateIssue) destination(u *organiser.Issuing) error {
+func (l *lateIssue) destination(planned rollchange.Plan, _ uint64) error {
+	u := planned.Issuing
 	name := fmt.Sprintf("poll-%d-credentials-from-%d", l.job.GetId(), u.First)
 	if u.Generation() > 0 {
 		name += fmt.Sprint("-replacement-", u.Generation())

@@ -16,15 +16,17 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/resultview"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
 
 // voterBatches hands over voters some at a time, from the first at each call.
-type voterBatches func(take func([]organiser.Voter) error) error
+type voterBatches func(take func([]rollchange.Member) error) error
 
-func oneBatch(voters []organiser.Voter) voterBatches {
-	return func(take func([]organiser.Voter) error) error { return take(voters) }
+func oneBatch(voters []rollchange.Member) voterBatches {
+	return func(take func([]rollchange.Member) error) error { return take(voters) }
 }
 
 // A passFile is CSV that need not fit in memory.
@@ -64,7 +66,7 @@ func hasContents(path string, write func(io.Writer) error) bool {
 	return err == nil && write(wanted) == nil && bytes.Equal(there.Sum(nil), wanted.Sum(nil))
 }
 
-func (f *passFile) measure(voters []organiser.Voter) error {
+func (f *passFile) measure(voters []rollchange.Member) error {
 	f.size += len(voters)
 	for _, v := range voters {
 		f.hasDetails = f.hasDetails || v.Email != "" || v.Group != ""
@@ -82,7 +84,7 @@ func (f *passFile) write(ctx context.Context, to io.Writer, report func(done, to
 	var done int
 	var readErr error
 	shares := func(yield func(func() (signedRows, error)) bool) {
-		readErr = f.voters(func(voters []organiser.Voter) error {
+		readErr = f.voters(func(voters []rollchange.Member) error {
 			for share := range slices.Chunk(voters, passesAtOnce) {
 				if !yield(func() (signedRows, error) { return f.sign(share), ctx.Err() }) {
 					return context.Canceled
@@ -108,13 +110,13 @@ type signedRows struct {
 	count int
 }
 
-func (f *passFile) sign(voters []organiser.Voter) signedRows {
+func (f *passFile) sign(voters []rollchange.Member) signedRows {
 	var text bytes.Buffer
 	rows := csv.NewWriter(&text) // a buffer cannot fail
 	for _, v := range voters {
 		pass := f.register.Pass(v)
 		link, second := organising.Links(f.sites, pass)
-		rows.Write(f.row(fmt.Sprint(pass.Serial), organiser.Cell(v.Name), string(resultview.Weighed(v.Weight, f.register.Decimals())), pass.Text(), link, second, organiser.Cell(v.Email), organiser.Cell(v.Group)))
+		rows.Write(f.row(fmt.Sprint(pass.Serial), roll.EscapeFormula(v.Name), string(resultview.Weighed(v.Weight, f.register.Decimals())), pass.Text(), link, second, roll.EscapeFormula(v.Email), roll.EscapeFormula(v.Group)))
 	}
 	rows.Flush()
 	return signedRows{text.Bytes(), len(voters)}

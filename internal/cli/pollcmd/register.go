@@ -10,6 +10,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 )
 
 // What a register is of, and the command for that.
@@ -69,53 +70,53 @@ const (
 )
 
 // obstacleWords are filled in by explainObstacle.
-var obstacleWords = map[organiser.Obstacle]struct{ what, hint string }{
-	organiser.NoRoll: {"it is not known who has a pass already without {file}, which was written beside the poll's first passes", nameTheFile},
-	organiser.WeightUnknown: {"voter number {number}'s weight is not known without {file}, which was written beside the poll's first passes",
+var obstacleWords = map[rollchange.Obstacle]struct{ what, hint string }{
+	rollchange.NoRoll: {"it is not known who has a pass already without {file}, which was written beside the poll's first passes", nameTheFile},
+	rollchange.WeightUnknown: {"voter number {number}'s weight is not known without {file}, which was written beside the poll's first passes",
 		nameTheFile + ", with its weight column"},
-	organiser.UnlistedVoters: {"{file} is out of date: poll {poll} has {voters} whom it does not list" + cannotTell,
+	rollchange.UnlistedVoters: {"{file} is out of date: poll {poll} has {voters} whom it does not list" + cannotTell,
 		nameLatest + "; if that is lost, say who was added since, at the addresses that they have now, with --recall and --roll or --voters"},
-	organiser.UntoldReplacement: {"{file} is out of date: the pass of voter number {number} ({voter}) has been revoked, and it does not say where a new one went" + cannotTell,
+	rollchange.UntoldReplacement: {"{file} is out of date: the pass of voter number {number} ({voter}) has been revoked, and it does not say where a new one went" + cannotTell,
 		nameLatest + `; if that is lost, give --recall --replace "#{number}", with the new pass's --address if that was another`},
-	organiser.HalfReplaced: {"the pass of voter number {number} ({voter}) has been revoked, and {file} has no new one for them",
+	rollchange.HalfReplaced: {"the pass of voter number {number} ({voter}) has been revoked, and {file} has no new one for them",
 		`a replacement was cut short: finish it with --replace "#{number}"`},
-	organiser.RevokedElsewhere: {"voter number {number} has been revoked already, and this register does not know who replaced it",
+	rollchange.RevokedElsewhere: {"voter number {number} has been revoked already, and this register does not know who replaced it",
 		nameLatest + `; if that is lost, the voter keeps the pass that they were given then, and --recall --replace "#{number}" notes that`},
-	organiser.OtherHolder: {"{row}voter number {number} was issued to {voter} with {terms}, and that cannot change",
+	rollchange.OtherHolder: {"{row}voter number {number} was issued to {voter} with {terms}, and that cannot change",
 		"leave out --first, and new voters get new numbers"},
-	organiser.OtherFirstRoll: {"this is not the roll that poll {poll} began with, so its voters would get each other's passes",
+	rollchange.OtherFirstRoll: {"this is not the roll that poll {poll} began with, so its voters would get each other's passes",
 		"give the same voters in the same order, with the same weights and groups; the poll's first file of passes will do as --roll"},
-	organiser.NameOrNumber: {`"{voter}" is the name of voter number {number}, and could also be a voter number`,
+	rollchange.NameOrNumber: {`"{voter}" is the name of voter number {number}, and could also be a voter number`,
 		`write "#{number}" for the voter of that name, or "#{voter}" for that number`},
 
-	organiser.OtherList:       {"{file} is out of date: poll {poll} has voters whom it does not list" + cannotTell, nameLatest + "; if that is lost, name all who are missing at once, with --recall and --roll or --voters"},
-	organiser.Overtaken:       {"another copy of the register has just changed the roll, so nothing was changed", "run the command again, and use only one copy"},
-	organiser.NumberWithdrawn: {"voter number {number} has been revoked for good", ""},
-	organiser.OtherCopy:       {"passes have been issued from another copy of the register meanwhile, so this one cannot tell whose the next number is", useOtherCopy},
-	organiser.NoSpareNumber:   {"poll {poll} has only voter numbers 0 to {last}, and too few are spare, so nothing was changed; a poll gets more with --spare", ""},
-	organiser.FirstNeeded:     {"poll {poll} began with no roll, so only you know which numbers are free: give --first", "give a number above the serial of every pass that has been made for it, here or elsewhere"},
-	organiser.FirstNotWanted:  {"poll {poll} began with a roll, so a new pass gets its next spare number: leave out --first", ""},
-	organiser.NumberSkipped:   {"the next free voter number of poll {poll} is {number}", ""},
-	organiser.NumbersUnseen:   {"{file} would give out voter number {number} next, so it may lack passes that were made elsewhere, and {voter} may have one", nameLatest + "; if nobody here has a pass from elsewhere, give --different-people"},
-	organiser.NumberTaken:     {"voter number {number} has been given out, so the pass was not revoked", ""},
-	organiser.NumberRetired:   {"voter number {number} has been replaced already", "name the voter by their address, or by their new number"},
-	organiser.NumberUnused:    {"voter number {number} has had no pass; add voters with --voters or --roll", ""},
-	organiser.HolderUnknown:   {"voter number {number} has been given out, and {file} does not say to whom", nameLatest},
-	organiser.HasNumber:       {"{row}{voter} has voter number {number} already", "delete the row; a lost pass is replaced with --replace {number}"},
-	organiser.Namesake:        {"{row}this newcomer has a name or address like that of the voter {voter}, who could get a second pass", "if it is one person, use --replace with --address; if they are two, give --different-people"},
-	organiser.HasLink:         {"{row}{voter} has a pass already", "delete the row"},
-	organiser.AddressTaken:    {"{voter} is another voter's address, so the pass was not revoked", ""},
-	organiser.InNoGroup:       {"{voter} is in none of the poll's groups", "give --group, or a roll whose group column has one of: {groups}"},
-	organiser.TooHeavy:        {"poll {poll} has room for only {count} more in weight: with these passes, whoever voted last would be turned away", ""},
-	organiser.Exposed:         {"weights are public, so the totals may show how these voters voted: fewer than five in their group would have their weight", "give them a weight that others have, or give --votes-may-show"},
-	organiser.NotListed:       {`{file} does not list "{voter}"`, "give the voter's number, or their address if the roll has one"},
-	organiser.TooManyRecalled: {"{file} lacks only {voters}", ""},
-	organiser.NothingToRecall: {"{file} lacks no replacement of voter number {number}'s pass, so there is none to recall", ""},
+	rollchange.OtherList:       {"{file} is out of date: poll {poll} has voters whom it does not list" + cannotTell, nameLatest + "; if that is lost, name all who are missing at once, with --recall and --roll or --voters"},
+	rollchange.Overtaken:       {"another copy of the register has just changed the roll, so nothing was changed", "run the command again, and use only one copy"},
+	rollchange.NumberWithdrawn: {"voter number {number} has been revoked for good", ""},
+	rollchange.OtherCopy:       {"passes have been issued from another copy of the register meanwhile, so this one cannot tell whose the next number is", useOtherCopy},
+	rollchange.NoSpareNumber:   {"poll {poll} has only voter numbers 0 to {last}, and too few are spare, so nothing was changed; a poll gets more with --spare", ""},
+	rollchange.FirstNeeded:     {"poll {poll} began with no roll, so only you know which numbers are free: give --first", "give a number above the serial of every pass that has been made for it, here or elsewhere"},
+	rollchange.FirstNotWanted:  {"poll {poll} began with a roll, so a new pass gets its next spare number: leave out --first", ""},
+	rollchange.NumberSkipped:   {"the next free voter number of poll {poll} is {number}", ""},
+	rollchange.NumbersUnseen:   {"{file} would give out voter number {number} next, so it may lack passes that were made elsewhere, and {voter} may have one", nameLatest + "; if nobody here has a pass from elsewhere, give --different-people"},
+	rollchange.NumberTaken:     {"voter number {number} has been given out, so the pass was not revoked", ""},
+	rollchange.NumberRetired:   {"voter number {number} has been replaced already", "name the voter by their address, or by their new number"},
+	rollchange.NumberUnused:    {"voter number {number} has had no pass; add voters with --voters or --roll", ""},
+	rollchange.HolderUnknown:   {"voter number {number} has been given out, and {file} does not say to whom", nameLatest},
+	rollchange.HasNumber:       {"{row}{voter} has voter number {number} already", "delete the row; a lost pass is replaced with --replace {number}"},
+	rollchange.Namesake:        {"{row}this newcomer has a name or address like that of the voter {voter}, who could get a second pass", "if it is one person, use --replace with --address; if they are two, give --different-people"},
+	rollchange.HasLink:         {"{row}{voter} has a pass already", "delete the row"},
+	rollchange.AddressTaken:    {"{voter} is another voter's address, so the pass was not revoked", ""},
+	rollchange.InNoGroup:       {"{voter} is in none of the poll's groups", "give --group, or a roll whose group column has one of: {groups}"},
+	rollchange.TooHeavy:        {"poll {poll} has room for only {count} more in weight: with these passes, whoever voted last would be turned away", ""},
+	rollchange.Exposed:         {"weights are public, so the totals may show how these voters voted: fewer than five in their group would have their weight", "give them a weight that others have, or give --votes-may-show"},
+	rollchange.NotListed:       {`{file} does not list "{voter}"`, "give the voter's number, or their address if the roll has one"},
+	rollchange.TooManyRecalled: {"{file} lacks only {voters}", ""},
+	rollchange.NothingToRecall: {"{file} lacks no replacement of voter number {number}'s pass, so there is none to recall", ""},
 }
 
 // explainObstacle puts a refusal to change the roll in terms of the command's flags. It leaves any other error as it is.
 func (l *lateIssue) explainObstacle(err error) error {
-	refusal, ok := errors.AsType[organiser.RollError](err)
+	refusal, ok := errors.AsType[rollchange.Error](err)
 	words, hasWords := obstacleWords[refusal.Obstacle]
 	if !ok || !hasWords {
 		return err

@@ -14,6 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
 	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 )
 
 // longRoll is one whose numbers come out in order once in 20! polls.
@@ -135,13 +136,13 @@ func TestAPassIsReplacedWhileInvitationsAreGoingOut(t *testing.T) {
 }
 
 func TestTheCommandHasWordsForEveryObstacle(t *testing.T) {
-	for obstacle := organiser.NoRoll; (organiser.RollError{Obstacle: obstacle}).Error() != ""; obstacle++ {
+	for obstacle := rollchange.NoRoll; (rollchange.Error{Obstacle: obstacle}).Error() != ""; obstacle++ {
 		l := lateIssue{register: new(organiser.Register)}
 		explain := l.explainObstacle
-		if obstacle >= organiser.StaleRoll { // which only a standing roll meets
+		if obstacle >= rollchange.StaleRoll { // which only a standing roll meets
 			explain = standingRegister{Register: l.register}.explain
 		}
-		if v := command.Judge(explain(organiser.RollError{Obstacle: obstacle})); v.Code != command.ExitUsage || strings.Contains(v.Error+v.Hint, "{") {
+		if v := command.Judge(explain(rollchange.Error{Obstacle: obstacle})); v.Code != command.ExitUsage || strings.Contains(v.Error+v.Hint, "{") {
 			t.Errorf("obstacle %d gives %+v", obstacle, v)
 		}
 	}

@@ -16,13 +16,14 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 )
 
 // A rollChange is a command that changes a standing roll.
 type rollChange struct {
 	issuer       issuer
 	registerPath string
-	edit         organiser.Edit
+	edit         rollchange.Request
 	register     standingRegister
 	// columns is how a whole roll was read.
 	columns *roll.Columns
@@ -72,8 +73,8 @@ func (rc *rollChange) run(ctx context.Context, s *command.Session, c *client.Cli
 	var file string
 	brief, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
-	err := rc.register.BeginAmendment(brief, rc.edit, func(a *organiser.Amendment, revision uint64) error {
-		to := rc.issuer
+	err := rc.register.Begin(brief, rc.edit, func(planned rollchange.Plan, revision uint64) error {
+		a, to := planned.Amendment, rc.issuer
 		to.path = cmp.Or(to.path, fmt.Sprintf("roll-%s-credentials-change-%d.csv", rc.register.ID, revision+1))
 		a.Asked, a.File, a.Columns, file = asked, absolute(to.path), rc.columns, to.path
 		if a.Joined+a.Renewed == 0 {
@@ -92,7 +93,7 @@ func (rc *rollChange) run(ctx context.Context, s *command.Session, c *client.Cli
 
 // finish does what is left of the register's amendment, and prints its outcome.
 func (rc *rollChange) finish(ctx context.Context, s *command.Session, file string) error {
-	refusal, err := rc.register.SettleAmendment(ctx, s.Limit)
+	refusal, err := rc.register.Settle(ctx, s.Limit)
 	if command.Is[organiser.HalfMadeError](err) {
 		return command.WithHint(err, "mend that, and run this command again: it finishes the change, and writes all its passes; until then the roll makes no poll")
 	}
@@ -104,7 +105,7 @@ func (rc *rollChange) finish(ctx context.Context, s *command.Session, file strin
 		return err
 	}
 	v := amendedView{Roll: rc.register.made.GetId(), Tally: a.Tally}
-	if linked := slices.DeleteFunc(a.Members, func(v organiser.Voter) bool { return v.Weight == 0 }); len(linked) > 0 {
+	if linked := slices.DeleteFunc(a.Members, func(v rollchange.Member) bool { return v.Weight == 0 }); len(linked) > 0 {
 		v.File = nearby(absolute(file))
 		if err := rc.issuer.writePasses(ctx, s, v.File, rc.register.Register, oneBatch(linked)); err != nil {
 			return command.WithHint(err, "the roll is changed, and no pass was written; mend that, or name another file with --credentials, and run the command again")
@@ -116,12 +117,12 @@ func (rc *rollChange) finish(ctx context.Context, s *command.Session, file strin
 	if err := command.OutlastReport(ctx); err != nil {
 		return command.WithHint(err, "the roll is changed; the same command, run again, says so and changes no more")
 	}
-	return rc.register.EndAmendment()
+	return rc.register.Done()
 }
 
 type amendedView struct {
 	Roll uint64 `json:"roll"`
-	organiser.Tally
+	rollchange.Tally
 	File string `json:"credentials_file,omitempty"`
 }
 
@@ -162,7 +163,7 @@ func addMembersCommand() *cobra.Command {
 }
 
 func updateRollCommand() *cobra.Command {
-	rc := rollChange{edit: organiser.Edit{IsWhole: true}}
+	rc := rollChange{edit: rollchange.Request{IsWhole: true}}
 	cmd := &cobra.Command{
 		Use:   "update ROLL FILE",
 		Short: "Make a standing roll's members those of a file",
@@ -190,7 +191,7 @@ func removeMembersCommand() *cobra.Command {
 
 func replaceLinkCommand() *cobra.Command {
 	var rc rollChange
-	var renewal organiser.Renewal
+	var renewal rollchange.Renewal
 	cmd := &cobra.Command{
 		Use:   "replace ROLL MEMBER",
 		Short: "Replace a member's link, or change their address, weight or group",

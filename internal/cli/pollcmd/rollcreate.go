@@ -20,6 +20,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -116,7 +117,7 @@ func (rc *rollCreation) isUnlike(ctx context.Context, s *command.Session, id uin
 	defer register.Close()
 	seed, shared := maphash.MakeSeed(), 0
 	var keys []uint64
-	err = register.Members(func(members []organiser.Voter) error {
+	err = register.Members(func(members []rollchange.Member) error {
 		for _, v := range members {
 			keys = append(keys, maphash.String(seed, v.Key()))
 		}

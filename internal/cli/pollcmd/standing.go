@@ -15,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 )
 
 const standingRegisterHelp = "the standing roll's register `file` (default the one in this folder)"
@@ -57,36 +58,36 @@ func (i *issuer) openStanding(ctx context.Context, s *command.Session, id uint64
 }
 
 // standingWords take the place of obstacleWords.
-var standingWords = map[organiser.Obstacle]struct{ what, hint string }{
-	organiser.StaleRoll: {"{file} is out of date: roll {roll} has been changed from another copy",
+var standingWords = map[rollchange.Obstacle]struct{ what, hint string }{
+	rollchange.StaleRoll: {"{file} is out of date: roll {roll} has been changed from another copy",
 		nameLatest + `; if that is lost, give "roll update" the present members, with those who joined since in the order of their joining`},
-	organiser.BeingAmended:   {"a change to roll {roll} was cut short", "run that command again"},
-	organiser.OtherFirstRoll: {"these are not the members that roll {roll} began with", "give the same members in the same order, with the same weights and groups"},
-	organiser.WeightUnknown:  {"roll {roll}'s members have weights, and this file gives none", "name its column with --weight-column, or give --weight-column none for a weight of 1"},
-	organiser.HasNumber:      {"{voter} is a member already, with another name, weight or group", `change those with "roll replace" or "roll update"`},
-	organiser.NotListed:      {`"{voter}" is not a member of roll {roll}`, "give their address, or their name if they have none"},
-	organiser.AddressTaken:   {"{voter} is another member's address", ""},
-	organiser.LeaversAddress: {"{voter} was another member's address", `"roll add" brings that member back`},
-	organiser.InNoGroup:      {"{voter} is in none of the roll's groups", "those are fixed: {groups}"},
-	organiser.EndsMany:       {"this would end {count} members' links, so nothing was changed", "see that it is the right file, and give --many"},
-	organiser.MayHaveMoved: {"some leave and some join while poll {count} is open, and one whose address has changed could vote twice",
+	rollchange.BeingAmended:   {"a change to roll {roll} was cut short", "run that command again"},
+	rollchange.OtherFirstRoll: {"these are not the members that roll {roll} began with", "give the same members in the same order, with the same weights and groups"},
+	rollchange.WeightUnknown:  {"roll {roll}'s members have weights, and this file gives none", "name its column with --weight-column, or give --weight-column none for a weight of 1"},
+	rollchange.HasNumber:      {"{voter} is a member already, with another name, weight or group", `change those with "roll replace" or "roll update"`},
+	rollchange.NotListed:      {`"{voter}" is not a member of roll {roll}`, "give their address, or their name if they have none"},
+	rollchange.AddressTaken:   {"{voter} is another member's address", ""},
+	rollchange.LeaversAddress: {"{voter} was another member's address", `"roll add" brings that member back`},
+	rollchange.InNoGroup:      {"{voter} is in none of the roll's groups", "those are fixed: {groups}"},
+	rollchange.EndsMany:       {"this would end {count} members' links, so nothing was changed", "see that it is the right file, and give --many"},
+	rollchange.MayHaveMoved: {"some leave and some join while poll {count} is open, and one whose address has changed could vote twice",
 		`change an address with "roll replace --address"; if no newcomer is one of those who leave, give --different-people`},
-	organiser.Namesake: {"a newcomer has a name or address like that of the member {voter}, who could get a second link",
+	rollchange.Namesake: {"a newcomer has a name or address like that of the member {voter}, who could get a second link",
 		`if it is one person, use "roll replace --address"; if they are two, give --different-people`},
-	organiser.MayBeBack: {"{voter} has left and may have voted in poll {count}, which is open, so under another address they could vote twice",
+	rollchange.MayBeBack: {"{voter} has left and may have voted in poll {count}, which is open, so under another address they could vote twice",
 		`if a newcomer is that person, add them as they were and use "roll replace --address"; if none is, give --different-people`},
-	organiser.RemakeMustWait: {"{file} is out of date, and cannot tell which numbers these members have, so one could vote twice in poll {count}",
+	rollchange.RemakeMustWait: {"{file} is out of date, and cannot tell which numbers these members have, so one could vote twice in poll {count}",
 		nameLatest + "; if that is lost, run this command again once the poll has closed"},
-	organiser.RemakeEndsLinks: {"{file} is out of date, and cannot tell which numbers these members have, so nothing was changed",
+	rollchange.RemakeEndsLinks: {"{file} is out of date, and cannot tell which numbers these members have, so nothing was changed",
 		nameLatest + "; if that is lost, give --many: it ends {count} links, and gives new ones to those of their holders who are in the file"},
-	organiser.OpenPollFull: {"poll {count} is open, and has no room for so many more voters or so much more weight", "wait for its close; a poll gets more room with --spare and --max-weight"},
-	organiser.Exposed:      obstacleWords[organiser.Exposed],
-	organiser.Overtaken:    obstacleWords[organiser.Overtaken],
+	rollchange.OpenPollFull: {"poll {count} is open, and has no room for so many more voters or so much more weight", "wait for its close; a poll gets more room with --spare and --max-weight"},
+	rollchange.Exposed:      obstacleWords[rollchange.Exposed],
+	rollchange.Overtaken:    obstacleWords[rollchange.Overtaken],
 }
 
 // explain is explainObstacle for a standing roll.
 func (r standingRegister) explain(err error) error {
-	refusal, ok := errors.AsType[organiser.RollError](err)
+	refusal, ok := errors.AsType[rollchange.Error](err)
 	words, hasWords := standingWords[refusal.Obstacle]
 	if !ok || !hasWords {
 		return err

@@ -20,6 +20,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/organiser/vault"
 )
 
@@ -202,7 +203,7 @@ func TestTheConsoleCarriesOnFromVersion31sStore(t *testing.T) {
 		}
 		p, motion := r.poll("console voting"), r.poll("console motion")
 		r.must(desk.Replace(r.Context(), rows[p.Name].ID, 1, "again@example.org"))
-		r.must(desk.AmendMember(r.Context(), rows["console roll"].ID, 1, &organiser.Renewal{Email: "again@example.org", VotesMayShow: true}))
+		r.must(desk.AmendMember(r.Context(), rows["console roll"].ID, 1, &rollchange.Renewal{Email: "again@example.org", VotesMayShow: true}))
 		for poll, title := range map[*recordings.Poll]string{p: p.Name, motion: "console roll"} {
 			poll.Revoked, poll.Unused = append(poll.Revoked, poll.Unused[0]), poll.Unused[1:]
 			r.vote(poll)

@@ -15,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 )
 
 const votersPerPage = 25
@@ -184,7 +185,7 @@ type newcomer struct {
 	roll.Voter
 	// Written is the weight as people write it, such as 1.5.
 	Written json.Number `json:"weight"`
-	organiser.Consent
+	rollchange.Consent
 }
 
 // takingVoter is taking for a voter, whose weight it puts in the poll's units.

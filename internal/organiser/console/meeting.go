@@ -5,6 +5,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 )
 
 // meetingAPI has the calls for standing rolls, motions and moving a close.
@@ -40,7 +41,7 @@ type memberTerms struct {
 }
 
 func (c *Console) changeMember(r call, terms memberTerms) (err error) {
-	renewal := &organiser.Renewal{Group: terms.Group, VotesMayShow: terms.VotesMayShow}
+	renewal := &rollchange.Renewal{Group: terms.Group, VotesMayShow: terms.VotesMayShow}
 	if terms.Weight != "" {
 		renewal.Weight, err = c.desk.Units(r.poll, terms.Weight)
 	}

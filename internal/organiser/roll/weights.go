@@ -1,11 +1,9 @@
 package roll
 
 import (
-	"fmt"
 	"math"
 	"slices"
 
-	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
@@ -22,22 +20,6 @@ func (r Roll) crowds() organising.Crowds {
 }
 
 func (v Voter) crowd() organising.Crowd { return organising.Crowd{Group: v.Group, Weight: v.Weight} }
-
-// ExposedBy reports whether adding these voters brings distinctive weights to a roll that has none,
-// or more of them to a poll that does not say that votes may show.
-func (r Roll) ExposedBy(added Roll, spec *api.JobSpec) bool {
-	all := slices.Concat(r, added)
-	for i, v := range all {
-		_, cell, _ := v.In(spec)
-		all[i].Group = fmt.Sprint(cell)
-	}
-	crowds := all.crowds()
-	if r.Distinctive() == 0 {
-		return crowds.Exposed() > 0
-	}
-	isRare := func(v Voter) bool { return crowds[v.crowd()] < organising.LeastHolders }
-	return !spec.GetVotesMayShow() && slices.ContainsFunc(all[len(r):], isRare)
-}
 
 // Rounded returns the roll with each weight rounded to so many significant digits, at least 1.
 func (r Roll) Rounded(digits int) Roll {

@@ -3,8 +3,6 @@ package roll
 import (
 	"slices"
 	"testing"
-
-	"github.com/quorumglass/quorumglass/api"
 )
 
 func weighing(weights ...uint64) (r Roll) {
@@ -47,21 +45,5 @@ func TestAWeightNeedsFiveHoldersInItsGroup(t *testing.T) {
 	safe := slices.Concat(crowd(5, 1, "North"), crowd(5, 2, "North"), crowd(5, 1, "South"))
 	if n := slices.Concat(safe, crowd(4, 2, "South")).Distinctive(); n != 4 || safe.Distinctive() != 0 {
 		t.Errorf("%d are distinctive, and %d without them", n, safe.Distinctive())
-	}
-	spec := &api.JobSpec{Groups: safe.GroupNames()}
-	if !safe.ExposedBy(crowd(1, 2, "South"), spec) || safe.ExposedBy(crowd(1, 2, "north"), spec) || safe.ExposedBy(crowd(5, 9, "South"), spec) {
-		t.Error("latecomers are not judged by the crowd that they join")
-	}
-}
-
-func TestOneDistinctiveVoterAdmitsNoOther(t *testing.T) {
-	r := append(slices.Repeat(Roll{{Weight: 100}, {Weight: 200}}, 5), Voter{Weight: 300})
-	for weight, want := range map[uint64]bool{37: true, 300: true, 200: false} {
-		if got := r.ExposedBy(Roll{{Weight: weight}}, new(api.JobSpec)); got != want {
-			t.Errorf("a newcomer of weight %d is exposed: %t", weight, got)
-		}
-	}
-	if r.ExposedBy(Roll{{Weight: 37}}, &api.JobSpec{VotesMayShow: true}) {
-		t.Error("a poll that was made with such weights asks again")
 	}
 }

@@ -1,4 +1,4 @@
-package organiser
+package rollchange
 
 import (
 	"bytes"
@@ -26,25 +26,25 @@ const (
 	shuffled = organising.MarkFirstRoll
 )
 
-// An origin is all that it takes to number a poll's first roll again: the organiser's key, and the request.
-type origin struct {
-	key, registrar ed25519.PrivateKey
-	nonce          client.Nonce
-	listDigest     []byte
+// An Origin is all that it takes to number a poll's first roll again: the organiser's key, and the request.
+type Origin struct {
+	Key, Registrar ed25519.PrivateKey
+	Nonce          client.Nonce
+	ListDigest     []byte
 }
 
-// FirstListDigest goes in the request of a poll that is to begin with these voters, and have a [Register]. It is empty if there are no voters.
+// FirstListDigest goes in the request of a poll that is to begin with these voters, and have a register. It is empty if there are no voters.
 func FirstListDigest(key, registrar ed25519.PrivateKey, nonce client.Nonce, voters roll.Roll) []byte {
 	if len(voters) == 0 {
 		return nil
 	}
 	serials := organising.ShuffledNumbers(organising.DeriveRegistrar(key, nonce[:]), len(voters))
-	return new(Roll).digestOf(registrar, slices.Collect(numbered(voters, 0, serials)))
+	return new(State).DigestOf(registrar, slices.Collect(Numbered(voters, 0, serials)))
 }
 
 // nonceFor has the salt of the origin's own.
-func (o origin) nonceFor(mark string, voters roll.Roll) client.Nonce {
-	nonce, mac := o.nonce, hmac.New(sha256.New, o.key.Seed())
+func (o Origin) nonceFor(mark string, voters roll.Roll) client.Nonce {
+	nonce, mac := o.Nonce, hmac.New(sha256.New, o.Key.Seed())
 	fmt.Fprintf(mac, "%s\n%x\n", mark, nonce[:saltEnd])
 	copy(nonce[saltEnd:markEnd], mac.Sum(nil))
 	for _, v := range voters {
@@ -55,45 +55,45 @@ func (o origin) nonceFor(mark string, voters roll.Roll) client.Nonce {
 }
 
 // mark is empty for the request of another program, or of version 2.0.
-func (o origin) mark() string {
+func (o Origin) mark() string {
 	for _, mark := range []string{shuffled, inOrder} {
-		if made := o.nonceFor(mark, nil); bytes.Equal(made[:markEnd], o.nonce[:markEnd]) {
+		if made := o.nonceFor(mark, nil); bytes.Equal(made[:markEnd], o.Nonce[:markEnd]) {
 			return mark
 		}
 	}
 	return ""
 }
 
-// serials returns the voter numbers of the first roll, or nil if they follow its order.
-func (o origin) serials(voters int) []uint32 {
-	return organising.FirstNumbers(o.key, o.nonce, o.listDigest, voters)
+// Serials returns the voter numbers of the first roll, or nil if they follow its order.
+func (o Origin) Serials(voters int) []uint32 {
+	return organising.FirstNumbers(o.Key, o.Nonce, o.ListDigest, voters)
 }
 
 // checkFirstRoll refuses voters who are not those that the poll began with, in their order, and returns them as they were then.
 // If the request has no check, the organiser's word is all there is.
-func (o origin) checkFirstRoll(voters roll.Roll) (roll.Roll, error) {
+func (o Origin) checkFirstRoll(voters roll.Roll) (roll.Roll, error) {
 	if o.allows(voters) {
 		return voters, nil
 	}
 	if plain := withoutEscapes(voters); o.allows(plain) {
 		return plain, nil
 	}
-	return nil, RollError{Obstacle: OtherFirstRoll}
+	return nil, Error{Obstacle: OtherFirstRoll}
 }
 
-func (o origin) allows(voters roll.Roll) bool {
-	if len(o.listDigest) > 0 {
-		return bytes.Equal(o.listDigest, FirstListDigest(o.key, o.registrar, o.nonce, voters))
+func (o Origin) allows(voters roll.Roll) bool {
+	if len(o.ListDigest) > 0 {
+		return bytes.Equal(o.ListDigest, FirstListDigest(o.Key, o.Registrar, o.Nonce, voters))
 	}
 	mark := o.mark()
-	return mark == "" || o.nonceFor(mark, voters) == o.nonce
+	return mark == "" || o.nonceFor(mark, voters) == o.Nonce
 }
 
 // withoutEscapes is for voters who were read from a file of passes, where "+65" has an apostrophe before it.
 func withoutEscapes(voters roll.Roll) roll.Roll {
 	plain := slices.Clone(voters)
 	for i, v := range plain {
-		plain[i].Name, plain[i].Email, plain[i].Group = Uncell(v.Name), Uncell(v.Email), Uncell(v.Group)
+		plain[i].Name, plain[i].Email, plain[i].Group = roll.UnescapeFormula(v.Name), roll.UnescapeFormula(v.Email), roll.UnescapeFormula(v.Group)
 	}
 	return plain
 }

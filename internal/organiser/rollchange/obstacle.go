@@ -1,4 +1,4 @@
-package organiser
+package rollchange
 
 import (
 	"cmp"
@@ -6,13 +6,14 @@ import (
 	"strings"
 
 	"github.com/quorumglass/quorumglass/internal/count"
+	"github.com/quorumglass/quorumglass/internal/organiser/problem"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
 // An Obstacle is a reason why a roll cannot be changed as asked.
 type Obstacle int
 
-// The obstacles. [obstacleWords] says what each means, and which fields of a [RollError] go with it.
+// The obstacles. [obstacleWords] says what each means, and which fields of an [Error] go with it.
 const (
 	NoRoll Obstacle = iota + 1
 	UnlistedVoters
@@ -90,7 +91,7 @@ var obstacleWords = map[Obstacle]string{
 	InNoGroup:        "Choose one of the poll's groups.",
 	TooHeavy:         "The poll has room for only {count} more in weight.",
 	Exposed:          "Weights are public, and fewer than five in this voter's group would have this one. Give another, or tick “Their vote may show”.",
-	NotListed:        string(errNoSuchVoter),
+	NotListed:        "This poll has no such voter.",
 	NameOrNumber:     "{voter} is the name of voter number {number}, and could also be a voter number.",
 	TooManyRecalled:  "This console knows of every voter already. To add one, open “Add a voter” again.",
 	Overtaken:        "Another copy of this console has just changed the list of voters, so nothing was changed here. Try again, and use only one copy.",
@@ -111,8 +112,8 @@ var obstacleWords = map[Obstacle]string{
 	NothingToRecall: "This console knows of that link already. Open “Add a voter” again.",
 }
 
-// A RollError is an [Obstacle] with what it concerns. It is also a [Problem], in the console's words. The command line has its own.
-type RollError struct {
+// An Error is an [Obstacle] with what it concerns. It is also a [problem.Problem], in the console's words. The command line has its own.
+type Error struct {
 	Obstacle Obstacle
 	Voter    roll.Voter
 	Number   uint32
@@ -121,11 +122,11 @@ type RollError struct {
 	Decimals count.Decimals
 }
 
-func (e RollError) Error() string { return e.Unwrap().Error() }
-func (e RollError) Unwrap() error { return Problem(e.Fill(obstacleWords[e.Obstacle])) }
+func (e Error) Error() string { return e.Unwrap().Error() }
+func (e Error) Unwrap() error { return problem.Problem(e.Fill(obstacleWords[e.Obstacle])) }
 
 // Fill puts the error's fields into a text that has {voter}, {number} or {count}. More has pairs of another such name and its value.
-func (e RollError) Fill(text string, more ...string) string {
+func (e Error) Fill(text string, more ...string) string {
 	own := []string{"{voter}", cmp.Or(e.Voter.Label(), "a voter"), "{number}", fmt.Sprint(e.Number), "{count}", count.Format(e.Count, e.Decimals)}
 	return strings.NewReplacer(append(own, more...)...).Replace(text)
 }

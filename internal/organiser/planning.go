@@ -1,0 +1,180 @@
+package organiser
+
+import (
+	"cmp"
+	"context"
+	"database/sql"
+	"iter"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
+)
+
+// A Destination is shown a plan, and the revision that it follows, before it is stored. It may set its File and Asked, or refuse it.
+type Destination func(plan rollchange.Plan, revision uint64) error
+
+// beginChange reads a roll from the network, has the core plan a change to it, and stores that. A standing roll is given by its own row.
+// Nothing else may change the roll meanwhile, so it needs d.acting, or a register's turn. To may be nil.
+func (d *Desk) beginChange(ctx context.Context, id string, request rollchange.Request, to Destination) error {
+	p, err := getPoll(d.db, id)
+	if err != nil {
+		return err
+	}
+	var counted client.Roll
+	var unsealed []*api.Job
+	if p.Standing != nil {
+		unsealed, err = d.readForAmendment(ctx, id, request)
+	} else {
+		counted, err = d.witnessedRoll(ctx, id)
+	}
+	if err != nil {
+		return err
+	}
+	var plan rollchange.Plan
+	err = d.transact(func(tx *sql.Tx) (err error) {
+		if p, err = getPoll(tx, id); err == nil {
+			plan, err = d.planChange(tx, p, request, counted, unsealed)
+		}
+		return err
+	})
+	if err == nil && to != nil {
+		err = to(plan, p.Ledger.Revision)
+	}
+	if err != nil {
+		return err
+	}
+	// In this order, the plan cannot have counted another copy's replacement of this very link.
+	if err := d.checkNotRevoked(ctx, p, plan.Issuing); err != nil {
+		return err
+	}
+	return d.set(id, func(p *Poll) {
+		if p.Begin(plan); p.Standing == nil {
+			p.Notice = ""
+		}
+	})
+}
+
+func (d *Desk) planChange(tx *sql.Tx, p *Poll, request rollchange.Request, counted client.Roll, unsealed []*api.Job) (_ rollchange.Plan, err error) {
+	var unread error
+	r := d.rollOf(p, p.each(tx, &unread), counted)
+	if p.Standing != nil {
+		r.Open, err = openPolls(tx, p, unsealed)
+		err = cmp.Or(p.need(Voting), err)
+	}
+	if err := cmp.Or(err, p.CheckIdle()); err != nil {
+		return rollchange.Plan{}, err
+	}
+	plan, err := r.Plan(request)
+	return plan, cmp.Or(unread, err)
+}
+
+func (d *Desk) rollOf(p *Poll, members iter.Seq[Member], counted client.Roll) rollchange.Roll {
+	r := rollchange.Roll{State: &p.State, Job: p.job, Members: members, Counted: counted, Origin: d.origin}
+	if p.keepsNumbers() {
+		r.Registrar = d.registrar(p)
+	}
+	if p.Stage() != Opening { // a poll that is waiting for its key takes changes too
+		r.Shut = p.need(Voting)
+	}
+	return r
+}
+
+// settleChange needs what beginChange does. After an error the change is still under way, and after a refusal it is given up.
+func (d *Desk) settleChange(ctx context.Context, id string, limit Limit) (refusal, err error) {
+	p, err := getPoll(d.db, id)
+	switch {
+	case err != nil:
+		return nil, err
+	case p.IsBeingAmended():
+		return d.settleAmendment(ctx, p, limit)
+	case p.Issuing != nil && !p.Issuing.Entered:
+		return d.settleIssuing(ctx, p)
+	}
+	return nil, nil
+}
+
+// readForAmendment brings a standing roll and its open polls up to date. It returns all the roll's unsealed polls if they matter.
+func (d *Desk) readForAmendment(ctx context.Context, front string, request rollchange.Request) ([]*api.Job, error) {
+	c, err := d.connect()
+	if err != nil {
+		return nil, err
+	}
+	p, err := d.readStanding(ctx, c, front)
+	if err != nil {
+		return nil, err
+	}
+	// Ending a stolen link waits for nothing that it can do without.
+	if err := d.readOpenPolls(ctx, c, p, len(request.Join) > 0); err != nil || !request.MayAdd() {
+		return nil, err
+	}
+	return voting.New(c).UnsealedOf(ctx, p.Number)
+}
+
+// openPolls describes those of a standing roll to the core.
+func openPolls(s source, front *Poll, unsealed []*api.Job) (open []rollchange.OpenPoll, _ error) {
+	known, err := front.pollsUnderWay(s)
+	if err != nil {
+		return nil, err
+	}
+	unknown, err := front.unknownPolls(s, unsealed)
+	if err != nil {
+		return nil, err
+	}
+	for _, p := range append(known, unknown...) {
+		o := rollchange.OpenPoll{ID: p.ID, Number: p.Number, Spec: p.job.Spec(), Admitted: p.Admitted, LacksTurnout: p.lacksTurnout()}
+		if o.Shifts, err = p.shifts(s); err != nil {
+			return nil, err
+		}
+		if o.Predecessors, err = p.predecessors(s); err != nil {
+			return nil, err
+		}
+		open = append(open, o)
+	}
+	return open, nil
+}
+
+// pollsUnderWay returns those of a standing roll that were launched, and are not known to have closed.
+func (r *Roll) pollsUnderWay(s source) ([]*Poll, error) {
+	polls, err := queryPolls(s, "WHERE roll = ?", r.rollID)
+	return slices.DeleteFunc(polls, func(p *Poll) bool { return p.IsRoll || p.Stage() == Draft || p.hasClosed() }), err
+}
+
+// unknownPolls returns those that another copy of the store has launched. That changes no member, so this copy still passes for the latest.
+func (r *Roll) unknownPolls(s source, jobs []*api.Job) (unknown []*Poll, err error) {
+	known, err := queryPolls(s, "WHERE roll = ?", r.rollID)
+	for _, job := range jobs {
+		if !slices.ContainsFunc(known, func(p *Poll) bool { return p.Number == job.GetId() }) {
+			p := &Poll{Roll: *r, job: job}
+			p.Number = job.GetId()
+			unknown = append(unknown, p)
+		}
+	}
+	return unknown, err
+}
+
+// readOpenPolls reads who has voted only if some may join, and members have changed since the poll's launch.
+func (d *Desk) readOpenPolls(ctx context.Context, c *client.Client, front *Poll, mayJoin bool) error {
+	open, err := front.pollsUnderWay(d.db)
+	if err != nil {
+		return err
+	}
+	for _, p := range open {
+		if p.Number == 0 {
+			continue
+		}
+		job, err := c.Job(ctx, p.Number)
+		if err == nil {
+			err = d.noteRecord(p.ID, job)
+		}
+		if err == nil && mayJoin && job.GetStage() == api.Stage_STAGE_VOTING && job.Spec().GetRollRevision() < front.Ledger.Revision {
+			err = d.Refresh(ctx, p.ID)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,127 @@
+package rollchange
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+)
+
+// A draft is a change that is being worked out.
+type draft struct {
+	Roll
+	Request
+	heads *Headcount
+	// listed has, by key, the members whom the request names. Absent are those whom a whole roll leaves out.
+	listed map[string]Member
+	absent []Member
+	// elsewhere has the keys of those who have a link from another copy of the store, under a number that is not known.
+	elsewhere map[string]bool
+	// doubted are those whose link another copy of the store has changed.
+	doubted  []Member
+	suspects *suspects
+
+	// changes has those with a number first, and then the newcomers.
+	changes []memberChange
+	// named is as in an [Amendment].
+	named []Member
+	// remakes says that the changes are to take the place of ones that this store has missed.
+	remakes bool
+}
+
+// A memberChange has nobody before it if the member is new.
+type memberChange struct {
+	before *Member
+	after  Member
+}
+
+func (c memberChange) joins() bool { return c.before == nil || c.before.Weight == 0 }
+
+func (c memberChange) leaves() bool { return c.after.Weight == 0 && !c.joins() }
+
+// isSuccession reports whether an address passes to another person. It cannot tell a successor from a corrected name.
+func (c memberChange) isSuccession() bool {
+	return c.before != nil && c.before.Name != "" && c.before.Name != c.after.Name && c.before.Likeness() != c.after.Likeness()
+}
+
+// newDraft keeps only the members that the request concerns.
+func newDraft(r Roll, request Request) *draft {
+	d := &draft{Roll: r, Request: request, listed: map[string]Member{}, elsewhere: map[string]bool{}}
+	if r.Standing != nil {
+		d.heads, d.suspects = NewHeadcount(r.Registrar, r.Job.Spec().GetBreakdowns()), newSuspects(request.Join, r.Standing.Former)
+	} else {
+		d.heads, d.suspects = &Headcount{crowds: organising.Crowds{}, groups: r.Job.Spec()}, newSuspects(request.Join, r.Corrected)
+	}
+	isNamed := request.keys()
+	for v := range r.Members {
+		d.heads.Add(v)
+		switch key := v.Key(); {
+		case isNamed[key], v.Email == "" && request.Renew != nil && request.Renew.DropsEmail: // whose name may then be another's key
+			d.listed[key] = v
+		case request.IsWhole:
+			d.absent = append(d.absent, v)
+		default:
+			d.suspects.see(v)
+		}
+		if r.Ledger.Generations[v.Serial] > v.Generation {
+			d.doubted = append(d.doubted, v)
+		}
+	}
+	for _, v := range r.Recalled {
+		nobody := Member{ID: r.Job.Spec().GetMaxVoters(), Voter: v}
+		d.heads.Add(nobody)
+		d.suspects.see(nobody)
+		d.elsewhere[v.Key()] = true
+	}
+	for _, address := range r.Reached {
+		d.elsewhere[keyOf(address)] = true
+	}
+	return d
+}
+
+// keys has those of all whom it names.
+func (r Request) keys() map[string]bool {
+	keys := map[string]bool{}
+	for _, v := range r.Join {
+		keys[v.Key()] = true
+	}
+	for _, who := range r.Leave {
+		keys[keyOf(who)] = true
+	}
+	if r.Renew != nil {
+		email, _ := checkedAddress(r.Renew.Email) // a bad one is refused later
+		keys[keyOf(r.Renew.Who)], keys[keyOf(email)] = true, true
+	}
+	return keys
+}
+
+// checkNotListed refuses any of these whose address, or name if they have none, has another number than the one that they are given.
+func (d *draft) checkNotListed(candidates iter.Seq[Member]) error {
+	for v := range candidates {
+		key := v.Key()
+		switch other, isListed := d.listed[key]; {
+		case key == "": // voters with no name cannot be told apart
+		case isListed && slices.Contains(d.Told, other.Serial), !isListed && d.elsewhere[key]:
+			return Error{Obstacle: HasLink, Voter: v.Voter}
+		case isListed && other.Serial != v.Serial:
+			return Error{Obstacle: HasNumber, Voter: v.Voter, Number: other.Serial}
+		}
+	}
+	return nil
+}
+
+// tally counts the changes.
+func (d *draft) tally() (t Tally) {
+	for _, c := range d.changes {
+		switch {
+		case c.leaves():
+			t.Left++
+		case c.after.Weight == 0: // was no member before either
+		case c.joins():
+			t.Joined++
+		default:
+			t.Renewed++
+		}
+	}
+	return t
+}
