@@ -14,8 +14,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
-// TestRandomHistoriesOfTheThirdEdition leaves most of the judging to [world]. Some histories begin in edition 2.
-func TestRandomHistoriesOfTheThirdEdition(t *testing.T) {
+// TestRandomHistoriesFromTheThirdEditionOn leaves most of the judging to [world]. Some histories begin in edition 2.
+func TestRandomHistoriesFromTheThirdEditionOn(t *testing.T) {
 	t.Parallel()
 	reached := map[string]bool{}
 	for seed := range uint64(*seeds) {
@@ -27,6 +27,7 @@ func TestRandomHistoriesOfTheThirdEdition(t *testing.T) {
 				"a result":                  job.Stage == api.Stage_STAGE_COMPLETE && job.Boxed(),
 				"a clean seal":              job.Boxed() && sealed != nil && sealed.Troubles == nil,
 				"a seal that was cut short": job.Boxed() && sealed.GetCutShort(),
+				"a result of edition 5":     job.Stage == api.Stage_STAGE_COMPLETE && job.Edition == rules.FifthEdition,
 				"a move":                    sealed.GetMoves() > 0,
 				"a changed roll":            sealed.GetRollRevision() > 0,
 				"a changed vote":            job.Turnout.GetRows() > uint64(job.Turnout.GetBallots()),
@@ -44,7 +45,7 @@ func TestRandomHistoriesOfTheThirdEdition(t *testing.T) {
 	}
 }
 
-var seeds = flag.Int("seeds", 10, "how many random histories of editions 3 and 4 to play")
+var seeds = flag.Int("seeds", 10, "how many random histories of edition 3 and later to play")
 
 // A boxedPlayer also keeps what the ledger has heard, to judge seals by.
 type boxedPlayer struct {
@@ -73,9 +74,11 @@ func playBoxed(t *testing.T, seed uint64) (jobs []*api.Job) {
 		p.step()
 	}
 	if seed%2 == 1 {
-		p.must(&rulespb.Command{Kind: &rulespb.Command_Edition{Edition: &rulespb.Edition{Number: rules.FourthEdition}}})
-		for range 300 {
-			p.step()
+		for edition := uint32(rules.FourthEdition); edition <= rules.LatestBegun; edition++ {
+			p.must(beginEdition(edition))
+			for range 300 {
+				p.step()
+			}
 		}
 	}
 	for len(p.state.OpenJobs()) > 0 {
@@ -200,9 +203,26 @@ func (p *boxedPlayer) send(command *rulespb.Command, outage time.Duration) {
 			p.beats[nameOf(beat.Gateway)][beat.Run] = beat
 		}
 	}
+	for _, row := range result.Rows {
+		p.checkPass(row)
+	}
 	for _, event := range result.Events {
 		if event.GetSealed() != nil {
 			p.checkWarnings(p.disk.job(event.Job))
+		}
+	}
+}
+
+// checkPass finds, from the log alone, whether a row that was just taken is of a pass that had been replaced.
+func (p *boxedPlayer) checkPass(row *api.Row) {
+	j := p.disk.job(row.Job)
+	if row.Turn > 0 && j.Edition < rules.FifthEdition {
+		return
+	}
+	for _, event := range p.log {
+		for _, g := range event.GetRollChanged().GetGenerations() {
+			replaced := event.GetRollChanged().Roll == j.RollID() && g.Serial == row.Serial && g.Generation > row.Generation
+			p.require(!replaced, "job %d took turn %d of a pass of voter %d that had been replaced", j.Id, row.Turn, row.Serial)
 		}
 	}
 }

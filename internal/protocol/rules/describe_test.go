@@ -25,6 +25,11 @@ func describe(result rules.Result) string {
 		}
 		lines = append(lines, "+ "+line)
 	}
+	for i, verdict := range result.Verdicts {
+		if verdict != api.Reason_REASON_UNSPECIFIED {
+			lines = append(lines, fmt.Sprintf("row %d: %s", i+1, verdict.Name()))
+		}
+	}
 	outcome := result.Outcome
 	switch refusal, refused := errors.AsType[*api.Refusal](result.Err); {
 	case refused && refusal.Serials != nil:
@@ -85,6 +90,16 @@ func describeEvent(event *api.Event) string {
 			return fmt.Sprintf("batch %d: serials %v, less %v", kind.Batch.Number, serials, kind.Batch.Skipped)
 		}
 		return fmt.Sprintf("batch %d: serials %v", kind.Batch.Number, serials)
+	case *api.Event_Bundled:
+		return fmt.Sprintf("rows taken: %d", kind.Bundled.Rows)
+	case *api.Event_Refused:
+		return fmt.Sprintf("rows refused for good: %d", len(kind.Refused.Revoked)+len(kind.Refused.OverWeight))
+	case *api.Event_Moved:
+		return fmt.Sprint("now closes at ", time.UnixMilli(kind.Moved.ClosesMs).Sub(epoch))
+	case *api.Event_RollMade:
+		return fmt.Sprintf("roll %d has %d voters", kind.RollMade.Roll.Id, kind.RollMade.Roll.Size)
+	case *api.Event_RollChanged:
+		return fmt.Sprintf("roll %d is at revision %d", kind.RollChanged.Roll, kind.RollChanged.Revision)
 	case *api.Event_Revoked:
 		return fmt.Sprint("revokes ", kind.Revoked.Serials)
 	case *api.Event_LeftInLine:
@@ -120,8 +135,31 @@ func describeSeal(sealed *api.Sealed) string {
 		}
 		text += fmt.Sprintf(", gw%d %s", i+1, word)
 	}
+	if sealed.TurnsRoot != nil {
+		text += fmt.Sprint(" at ", time.UnixMilli(sealed.TimeMs).Sub(epoch))
+	}
+	for _, trouble := range sealed.Troubles {
+		text += "; " + describeTrouble(trouble)
+	}
 	if sealed.CutShort {
 		text += "; cut short"
+	}
+	return text
+}
+
+func describeTrouble(trouble *api.Trouble) string {
+	if trouble.Gateway == nil {
+		return fmt.Sprint("the cap kept out ", trouble.GivenUp)
+	}
+	text := nameOf(trouble.Gateway)
+	if trouble.Absent {
+		text += " absent"
+	}
+	if trouble.Unreachable {
+		text += " unreachable"
+	}
+	if trouble.Awaited+trouble.GivenUp > 0 {
+		text += fmt.Sprintf(" awaited %d and gave up %d", trouble.Awaited, trouble.GivenUp)
 	}
 	return text
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
@@ -20,6 +22,32 @@ import (
 // entry that replicas agree, money is conserved, and jobs end and settle once.
 func TestRandomEntries(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) { playRandomly(t) })
+}
+
+func TestRandomEntriesInTheLatestEdition(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) { playLatest(t) })
+}
+
+func TestRandomEntriesReachEveryEndInTheLatestEdition(t *testing.T) {
+	missing := map[api.Failure]bool{}
+	for failure := range api.Failure_name {
+		missing[api.Failure(failure)] = true
+	}
+	// A request that lacks operators is refused, members take no ballots, and these histories stay in one era.
+	for _, failure := range []api.Failure{api.Failure_FAILURE_NOT_ENOUGH_OPERATORS, api.Failure_FAILURE_COMMITTEE_UNREACHABLE, api.Failure_FAILURE_LEDGER_RESET} {
+		delete(missing, failure)
+	}
+	histories := rapid.Custom(playLatest)
+	for seed := 0; len(missing) > 0; seed++ {
+		if seed == 300 {
+			t.Fatalf("no history has these: %v", missing)
+		}
+		for _, event := range histories.Example(seed) {
+			if final := event.GetFinal(); final != nil {
+				delete(missing, final.Failure)
+			}
+		}
+	}
 }
 
 // TestRandomEntriesReachEveryEnd shows that the random histories are worth checking.
@@ -59,8 +87,16 @@ func TestRandomEntriesReachEveryEnd(t *testing.T) {
 	}
 }
 
-func playRandomly(t *rapid.T) []*api.Event {
-	p := &player{world: newWorld(t, newGenesis(bfv.Toy, 6)), rapid: t}
+func playRandomly(t *rapid.T) []*api.Event { return playFrom(t, newGenesis(bfv.Toy, 6)) }
+
+func playLatest(t *rapid.T) []*api.Event {
+	g := boxedGenesis()
+	g.Edition = rules.LatestBegun
+	return playFrom(t, g)
+}
+
+func playFrom(t *rapid.T, g *genesis.Genesis) []*api.Event {
+	p := &player{world: newWorld(t, g), rapid: t}
 	for i := range 4 {
 		p.must(p.register(fmt.Sprint("op", i+1), 5+p.below(50), 1))
 	}
@@ -121,6 +157,8 @@ func (p *player) send(command *rulespb.Command) {
 	first := p.submit(command, 0)
 	if p.below(3) == 0 {
 		second := p.submit(command, 0)
+		isRefusal := func(event *api.Event) bool { return event.GetRefused() != nil } // each is logged, up to a limit
+		second.Events = slices.DeleteFunc(slices.Clone(second.Events), isRefusal)
 		p.require(len(second.Events) == 0, "a second %v logged %v", command, second.Events)
 		first.Events = nil
 		p.same("the answers to a command and its repeat", first, second)
@@ -137,6 +175,9 @@ func (p *player) messageFor(id uint64, stage api.Stage) *rulespb.Command {
 	case api.Stage_STAGE_KEYGEN:
 		return p.deal(member, id, int(p.below(2)))
 	case api.Stage_STAGE_VOTING:
+		if p.genesis.Edition >= rules.ThirdEdition {
+			return p.towardsATotal(id)
+		}
 		if p.below(4) == 3 {
 			return p.anchorOrLoss(member, id)
 		}
@@ -170,12 +211,30 @@ func (p *player) messageFor(id uint64, stage api.Stage) *rulespb.Command {
 	return p.cancel(p.someone(), id)
 }
 
+// towardsATotal returns what a job whose ballots go to boxes would take next. It may first bring the close about.
+func (p *player) towardsATotal(id uint64) *rulespb.Command {
+	j := p.state.Job(id)
+	if j.GetStage() == api.Stage_STAGE_VOTING && j.Sealed == nil && j.Turnout.Ballots > 0 && p.below(2) == 0 {
+		p.now = time.UnixMilli(max(p.now.UnixMilli(), j.ClosesMs()-intake.W.Milliseconds()))
+		p.pass(intake.W, "a", "b")
+	}
+	if p.state.Job(id).GetSealed() != nil {
+		return p.total(id, int(p.below(2)))
+	}
+	row := rowOf(id, uint32(p.below(21)), 0)
+	row.Weight += p.below(8)
+	return p.bundle("a", row, rowOf(id, uint32(p.below(21)), 0))
+}
+
 func (p *player) newRequest() *rulespb.Command {
 	spec := p.spec()
 	spec.Committee = uint32(2 + p.below(3))
 	spec.Threshold = spec.Committee/2 + 1
 	spec.MinBallots, spec.Fee = uint32(p.below(4)), p.below(200)
 	spec.ClosesMs -= int64(p.below(60)) * 1000
+	if p.genesis.Edition >= rules.ThirdEdition {
+		spec.Version, spec.MaySetAside = records.Version, p.below(2) == 0
+	}
 	return p.request(p.someone(), withGateways(spec, p.below(3)))
 }
 
@@ -261,9 +320,14 @@ func FuzzCommand(f *testing.F) {
 	fuzzCommands(f, jobsInEveryStage)
 }
 
-func FuzzCommandAtASealOfEdition4(f *testing.F) {
+func FuzzCommandAtASealOfEdition4(f *testing.F) { fuzzAtASeal(f, rules.FourthEdition) }
+
+func FuzzCommandAtASealOfTheLatestEdition(f *testing.F) { fuzzAtASeal(f, rules.LatestBegun) }
+
+func fuzzAtASeal(f *testing.F, edition uint32) {
 	atTheClose := func(t failer) *world {
 		c := newClosing(t, time.Hour)
+		c.must(beginEdition(edition))
 		c.outageUntil(-1)
 		c.awaits("a", 1)
 		c.until(1, "a", "b")

@@ -14,48 +14,55 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
-	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
-// TestScenarios plays the files in testdata; -rewrite records their output anew.
-// Each begins with alice holding 1000, bob 50, and op1 to op6 100 each.
+// TestScenarios plays the latest edition; -rewrite records the files' output anew. Those in testdata/any
+// read the same in editions 1 and 2, and those in testdata/batches are of these alone.
+// Each begins with alice holding 1000, bob 50, and op1 to op6 100 each. The latest edition has gateways a and b.
 //
-// A directive is named for its command, and [scenario.command] shows the
+// A directive is named for its command, and [scenario.command] and [scenario.boxedCommand] show the
 // arguments. Any may have at=TIME, from the start, and outage=DURATION. One with
 // as=NAME can be sent once more by "again as=NAME". "reach stage=STAGE" quietly
 // requests a job and takes it to that stage. "tick" is an entry with no command.
-func TestScenarios(t *testing.T) {
-	playScenarios(t, func(g *genesis.Genesis, name string) {
-		if slices.Contains([]string{"deadline_order.txt", "keygen_timeout.txt", "randomness_timeout.txt"}, name) {
-			g.MinWindowMs = 1000 // these have polls that close within seconds
-		}
-	})
+func TestScenarios(t *testing.T) { playScenarios(t, rules.LatestBegun, "any", "boxes") }
+
+// A log of an earlier edition must replay as it always did.
+func TestScenariosInTheSecondEdition(t *testing.T) {
+	playScenarios(t, rules.SecondEdition, "any", "batches")
 }
 
-// A network that has yet to be upgraded must make the same of its log as it always did.
-func TestScenariosInTheFirstEdition(t *testing.T) {
-	playScenarios(t, func(g *genesis.Genesis, _ string) { g.Edition = 0 })
-}
+func TestScenariosInTheFirstEdition(t *testing.T) { playScenarios(t, 0, "any", "batches") }
 
-func playScenarios(t *testing.T, adjust func(g *genesis.Genesis, name string)) {
-	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		g := newGenesis(bfv.Toy, 6)
-		adjust(g, filepath.Base(path))
-		s := &scenario{world: newWorld(t, g), named: make(map[string]*rulespb.Command)}
-		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
-			s.t, s.directive = t, d
-			return s.play()
+func playScenarios(t *testing.T, edition uint32, folders ...string) {
+	for _, folder := range folders {
+		datadriven.Walk(t, filepath.Join("testdata", folder), func(t *testing.T, path string) {
+			g := newGenesis(bfv.Toy, 6)
+			if g.Edition = edition; edition >= rules.ThirdEdition {
+				g.Gateways = networkGateways("a", "b")
+				g.Replicas = boxedGenesis().Replicas
+			}
+			if edition > 0 && slices.Contains([]string{"deadline_order.txt", "keygen_timeout.txt", "randomness_timeout.txt"}, filepath.Base(path)) {
+				g.MinWindowMs = 1000 // these have polls that close within seconds
+			}
+			s := &scenario{world: newWorld(t, g), named: make(map[string]*rulespb.Command), services: make(map[string]*api.Service)}
+			datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+				s.t, s.directive = t, d
+				return s.play()
+			})
+			s.checkUnchanged()
 		})
-		s.checkUnchanged()
-	})
+	}
 }
 
 type scenario struct {
 	*world
 	directive *datadriven.TestData
 	named     map[string]*rulespb.Command
+	// services has what each gateway's beats have said so far.
+	services map[string]*api.Service
 }
 
 func (s *scenario) play() string {
@@ -71,6 +78,8 @@ func (s *scenario) play() string {
 		return "ok"
 	case "reach":
 		return s.reach(s.text("stage", ""))
+	case "serve":
+		return describe(s.serve(epoch.Add(s.duration("until", 0))))
 	case "show":
 		return s.show(s.texts("accounts"))
 	case "again":
@@ -152,8 +161,7 @@ func (s *scenario) command() *rulespb.Command {
 	case "publish":
 		return s.publish(by, id, s.numbers("counts"))
 	}
-	s.t.Fatalf("%s: no such directive", s.directive.Pos)
-	return nil
+	return s.boxedCommand(id)
 }
 
 // orderlyDraw looks for beacons that seat the first operators by name, in order.
@@ -198,6 +206,9 @@ func (s *scenario) askedFor() *api.JobSpec {
 	spec.MaxWeight = max(spec.MaxWeight, s.number("voters", 0))
 	withGateways(spec, s.number("gateways", 0))
 	spec.ClosesMs = epoch.Add(s.duration("closes", s.now.Sub(epoch)+time.Minute)).UnixMilli()
+	if s.isBoxed() {
+		s.addBoxedTerms(spec)
+	}
 	return spec
 }
 
@@ -211,6 +222,12 @@ func (s *scenario) reach(stage string) string {
 		case api.Stage_STAGE_KEYGEN:
 			s.must(s.deal(s.member(id, uint64(len(j.Dealings)+1)), id, 1))
 		case api.Stage_STAGE_VOTING:
+			if s.isBoxed() {
+				s.must(s.bundle("a", rowOf(id, 0, 0), rowOf(id, 1, 0), rowOf(id, 2, 0)))
+				s.serve(time.UnixMilli(j.DeadlineMs))
+				s.must(s.total(id, 1))
+				break
+			}
 			s.must(s.batch(id, j.Spec(), []uint64{0, 1, 2}, nil, []uint64{1, 2}))
 			s.now = time.UnixMilli(j.DeadlineMs)
 			s.apply(nil, 0)
