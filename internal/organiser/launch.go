@@ -99,7 +99,7 @@ func (d *Desk) findEarlierLaunch(ctx context.Context, c *client.Client, p *Poll,
 }
 
 func (d *Desk) signRequest(ctx context.Context, c *client.Client, key ed25519.PrivateKey, p *Poll, proposed *proposal, most uint64) ([]byte, error) {
-	quote, err := organising.New(c).Quote(ctx, proposed.spec)
+	quote, err := p.quote(ctx, c, proposed.spec)
 	if err != nil {
 		return nil, err
 	}
@@ -187,10 +187,14 @@ func (d *Desk) registrar(p *Poll) ed25519.PrivateKey {
 
 // Cancel ends a poll in which nobody has voted.
 func (d *Desk) Cancel(ctx context.Context, id string) error {
+	return d.cancel(ctx, id, "A poll cannot be cancelled once somebody has voted.")
+}
+
+func (d *Desk) cancel(ctx context.Context, id string, tooLate Problem) error {
 	return d.asRequester(ctx, id, func(ctx context.Context, c *client.Client, key ed25519.PrivateKey, number uint64) error {
 		err := organising.New(c).Cancel(ctx, key, number)
 		if api.ReasonOf(err) == api.Reason_REASON_TOO_LATE {
-			return Problem("A poll cannot be cancelled once somebody has voted.")
+			return tooLate
 		}
 		if err != nil {
 			return err

@@ -1,6 +1,7 @@
 package organiser
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"database/sql"
@@ -10,12 +11,14 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -78,11 +81,48 @@ func motionSpec(written plan.Poll, e plan.Electorate) (*api.JobSpec, error) {
 	return spec, err
 }
 
-// SetAside takes a motion off the meeting's floor. The network neither closes a poll below its minimum nor cancels one that has votes.
-func (d *Desk) SetAside(id string) error { return d.set(id, func(p *Poll) { p.SetAside = true }) }
+// quote prices a draft's request. A motion asks that it may be set aside, if the network has that rule.
+func (p *Poll) quote(ctx context.Context, c *client.Client, spec *api.JobSpec) (*organising.Quote, error) {
+	if p.InMeeting {
+		edition, err := client.Read(ctx, c, func(ctx context.Context, g *client.Gateway) (uint32, error) {
+			status, err := g.Ledger.GetStatus(ctx, new(api.GetStatusRequest))
+			return status.GetEdition(), err
+		})
+		if err != nil {
+			return nil, err
+		}
+		spec.MaySetAside = edition >= genesis.FifthEdition
+	}
+	return organising.New(c).Quote(ctx, spec)
+}
 
-// newsMs is when the chair last opened the poll or moved its close, by the ledger's clock.
+// SetAside ends a motion that has too few votes to be closed. The network does it, so that nobody can go on to carry the motion.
+func (d *Desk) SetAside(ctx context.Context, id string) error {
+	return d.cancel(ctx, id, "This motion can no longer be set aside: it has closed, or has enough votes to be closed.")
+}
+
+// A Quorum is how a poll stands against the weight that it needs to decide anything.
+type Quorum struct {
+	Needed string `json:"needed"`
+	Cast   string `json:"cast"`
+	Met    bool   `json:"met"`
+}
+
+// quorum returns nil if the poll has none.
+func (p *Poll) quorum() *Quorum {
+	spec := p.job.Spec()
+	if spec.GetQuorum() == 0 {
+		return nil
+	}
+	cast, decimals := cmp.Or(p.job.GetFinal().GetTurnout(), p.job.GetTurnout()).GetWeight(), count.Decimals(spec.GetWeightDecimals())
+	return &Quorum{Needed: count.Format(spec.GetQuorum(), decimals), Cast: count.Format(cast, decimals), Met: cast >= spec.GetQuorum()}
+}
+
+// newsMs is when the chair last opened the poll, moved its close or set it aside, by the ledger's clock.
 func (p *Poll) newsMs() int64 {
+	if p.job.WasSetAside() {
+		return p.job.GetFinal().GetTimeMs()
+	}
 	if moves := p.job.GetMoves(); len(moves) > 0 {
 		return moves[len(moves)-1].GetTimeMs()
 	}

@@ -67,7 +67,6 @@ type Public struct {
 	IsRoll bool `json:"is_roll,omitempty"`
 	// InMeeting marks a poll that a chair opens and closes in front of a room.
 	InMeeting bool `json:"in_meeting,omitempty"`
-	SetAside  bool `json:"set_aside,omitempty"`
 	// Number is the network's, once the poll is launched.
 	Number  uint64    `json:"number,omitempty"`
 	Plan    plan.Poll `json:"plan"`

@@ -251,7 +251,7 @@ func (d *Desk) Review(ctx context.Context, id string) (*Review, error) {
 	if err != nil {
 		return nil, err
 	}
-	quote, err := organising.New(c).Quote(ctx, proposed.spec)
+	quote, err := p.quote(ctx, c, proposed.spec)
 	if err != nil {
 		return nil, err
 	}

@@ -28,6 +28,12 @@ type Status struct {
 	CannotClose   string            `json:"cannot_close,omitempty"`
 	Moves         []organising.Move `json:"close_moves,omitempty"`
 	NewsMs        int64             `json:"news_ms,omitempty"`
+	Quorum        *Quorum       `json:"quorum,omitempty"`
+	// MaySetAside says that it was launched with that right, and SetAside that it ended so.
+	MaySetAside bool `json:"may_set_aside,omitempty"`
+	SetAside    bool `json:"set_aside,omitempty"`
+	// EndedLinksChange says that a link which has been replaced or removed can still change its vote, as before edition 5.
+	EndedLinksChange bool `json:"ended_links_change,omitempty"`
 	// Roll is the id of the standing roll, if there is one.
 	Roll string `json:"roll,omitempty"`
 	// Locked says that the result is for the organiser alone, and so for no room's screen.
@@ -93,7 +99,12 @@ func (p *Poll) summary() Status {
 	if s.Title == "" && p.InMeeting && len(p.Plan.Questions) > 0 {
 		s.Title = p.Plan.Questions[0].Text
 	}
+	s.Quorum, s.MaySetAside, s.SetAside = p.quorum(), spec.GetMaySetAside(), job.WasSetAside()
+	if s.SetAside {
+		s.Failure = "You set it aside, so its votes were never opened and nothing is decided."
+	}
 	if s.Stage == Voting {
+		s.EndedLinksChange = spec.GetChanges() > 0 && !job.NeedsCurrentPass(1)
 		_, s.LatestCloseMs = spec.CloseRange()
 		s.CannotClose = Explain(organising.CheckEarlyClose(job, time.Now()))
 	}

@@ -120,6 +120,7 @@ These have no test yet:
 
 ## Mended
 
+- [A meeting's screens and rules disagreed: set aside, the quorum, an extension](set-aside-quorum-and-extension.md)
 - [A shared phone voted as another member](shared-phone-voted-as-another.md)
 - [Older browsers, no storage, a slow clock and escaped links kept voters out](odd-browsers-and-links.md)
 - [Mail and sign-in providers differ from what our tests assumed](providers-differ-from-our-mocks.md)

@@ -1,17 +1,43 @@
 package browsertest
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/lab/trial"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 )
 
+// newOfficeInEdition5 is [newSmallOffice] on a network that has gone on to that edition.
+func newOfficeInEdition5(t *testing.T) *office {
+	var config devnet.Config
+	if rules.LatestEdition < genesis.FifthEdition {
+		var err error
+		config.Binary, err = trial.BuildNextEdition(t.Context(), t.TempDir())
+		must(t, err)
+	}
+	o := newSmallOffice(t, config)
+	if !eventually(func() bool {
+		status, _ := client.Read(t.Context(), o.client, func(ctx context.Context, g *client.Gateway) (*api.GetStatusResponse, error) {
+			return g.Ledger.GetStatus(ctx, new(api.GetStatusRequest))
+		})
+		return status.GetEdition() >= genesis.FifthEdition
+	}) {
+		t.Fatal("edition 5 has not begun")
+	}
+	return o
+}
+
 func TestAChairCanEndEveryMotion(t *testing.T) {
-	o := newSmallOffice(t, devnet.Config{})
+	o := newOfficeInEdition5(t)
 	links := o.makeRoll(11)
 	o.await("#wording", "")
 	if evaluate[bool](o.tab, `["#wording", "#close"].forEach(id => document.querySelector(id).click()), !!document.querySelector("dialog")`) {
@@ -44,7 +70,15 @@ func TestAChairCanEndEveryMotion(t *testing.T) {
 	o.await("#open-0", "")
 	wantAll(t, o.text("#meeting"), "Kept for later")
 	open("Poorly attended")
+	seat := func(member int) *tab { return o.browser.incognito(t, "").open(t, phone, links[member]) }
+	idle, busy := seat(8), seat(9)
+	for _, page := range []*tab{idle, busy} {
+		page.click(".agenda li:first-child a")
+		page.await("h1", "Poorly attended")
+	}
+	busy.click(input("q0", 0))
 	open("The later")
+	idle.await("h1", "The later")
 	for _, link := range links[:3] {
 		must(t, o.castIn(2, link, 0))
 		must(t, o.castIn(4, link, 1))
@@ -56,13 +90,27 @@ func TestAChairCanEndEveryMotion(t *testing.T) {
 		o.await(".card:has("+button+") .motion", motion)
 		o.press(button, kb.Enter)
 		o.await("dialog[open]", motion)
+		if button != "#set-aside-1" {
+			o.await("dialog[open] .quorum", "It needs 6, and the votes cast weigh 3.")
+			o.inspect("console-close")
+		}
 		o.press("#confirm", kb.Enter)
 		o.await("body:not(:has(dialog[open]))", "")
 	}
+	room.await(".quorum", "The quorum is not metIt needs 6, and the votes cast weigh 3.")
+	room.photograph("room-quorum")
 	end("#close-voting", "The later")
 	room.await("#checked", "")
 	wantAll(t, room.text(".room"), "Against: 3", "Still open: Poorly attended", "Still open: That the earlier")
 	end("#set-aside-1", "Poorly attended")
+	room.await(".room", "Poorly attendedSet aside")
+	room.photograph("room-set-aside")
+	busy.await("main[data-screen=failed]", "The chair set it aside")
+	busy.inspect("meeting-set-aside")
+	if job, err := o.client.Job(t.Context(), 3); err != nil || !job.WasSetAside() {
+		t.Errorf("the network has not ended the motion: %v, %v", job.GetStage(), err)
+	}
+	o.browser.open(t, phone, o.gateway+"/results/3").await("main", "set it aside")
 	end("#close-voting-1", earlier)
 	room.await("#answers", "For: 3")
 	room.await(".room:not(:has(.notice.busy))", "the quorum was not met")

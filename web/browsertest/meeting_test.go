@@ -102,6 +102,7 @@ func TestAMeeting(t *testing.T) {
 	// A motion takes no voter from their answers, and is shown once they have cast.
 	m.move(library.Poll{Title: "Paint it red"})
 	keen.await("h1", "Paint it red")
+	keen.click(input("q0", 1))
 	idle.await("h1", "Paint it red")
 	idle.click("#to-agenda")
 	idle.awaitScreen("agenda")

@@ -38,7 +38,9 @@ func startNetwork(t testing.TB, profile string, operators, gateways int) *networ
 }
 
 func startNetworkOf(t testing.TB, config devnet.Config) *network {
-	config.Binary = devnettest.Binary(t)
+	if config.Binary == "" {
+		config.Binary = devnettest.Binary(t)
+	}
 	n := &network{binary: config.Binary, Network: devnettest.Start(t, config)}
 	n.gateway = n.GatewayURLs()[0]
 	var err error

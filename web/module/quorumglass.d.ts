@@ -172,6 +172,8 @@ export interface Poll {
   readonly isWeighted: boolean;
   /** Its result is refused as Locked until its organiser releases it. */
   readonly hasLock: boolean;
+  /** Its chair may cancel it even after some have voted, while they are too few for a result. */
+  readonly maySetAside?: boolean;
   /** The URLs that take its ballots. */
   readonly gateways: string[];
   /** How many consecutive voter numbers try the same gateway first. */

@@ -20,7 +20,7 @@ func (c *Console) meetingAPI() map[string]endpoint {
 		"DELETE /api/polls/{poll}/member": taking(func(r call, a aboutVoter) error { return d.AmendMember(r.ctx, r.poll, a.Voter, nil) }),
 		"POST /api/polls/{poll}/opening":  func(r call) (any, error) { return nil, d.AwaitOpening(r.Context(), r.poll) },
 		"POST /api/polls/{poll}/extend":   taking(func(r call, closesMs int64) error { return d.Extend(r.ctx, r.poll, time.UnixMilli(closesMs)) }),
-		"POST /api/polls/{poll}/aside":    func(r call) (any, error) { return nil, d.SetAside(r.poll) },
+		"POST /api/polls/{poll}/aside":    func(r call) (any, error) { return nil, d.SetAside(r.ctx, r.poll) },
 		"POST /api/polls/{poll}/close":    func(r call) (any, error) { return nil, d.CloseNow(r.ctx, r.poll) },
 	}
 }

@@ -1,7 +1,7 @@
 // Moves a poll's close, as internal/net/client/schedule.go does.
 
 import { checkClock, writeLifetimeMs } from "../net/write.js";
-import { Refusal } from "../refusal.js";
+import { checked, Refusal } from "../refusal.js";
 import { statusOf } from "./progress.js";
 
 /** @import { Retrying } from "../quorumglass.js" */
@@ -64,6 +64,20 @@ async function arrivalFrom(call) {
 }
 
 /**
+ * A poll that names no earliest close keeps to the one that its voters were last told. Before edition 5 the ledger does not see to that.
+ * @type {(writer: Writer, status: Status, options?: Retrying) => Promise<void>}
+ */
+async function checkExtension(writer, { id, voted, voters, closesMs }, options) {
+  const specFrom = async (/** @type {Call} */ call) => {
+    const response = await call("GetJob", { id, withProof: true, atLeast: "STAGE_VOTING" });
+    return checked(() => writer.network.evidence.record(id, response)).requested.spec;
+  };
+  const { earliestCloseMs, changes, rollBeginsEmpty } = await writer.read(specFrom, options);
+  if (earliestCloseMs || (voted >= voters && !changes && !rollBeginsEmpty)) return;
+  throw new Refusal("InvalidJob", `voters were promised that poll ${id} stays open until ${new Date(closesMs).toISOString()}`);
+}
+
+/**
  * The ledger refuses a close that is too near. So with the nearest first, a gateway that lies about the time only costs tries.
  * @type {(writer: Writer, id: number, options?: Retrying) => Promise<number>}
  */
@@ -73,9 +87,10 @@ export async function closeNow(writer, id, options) {
   const believed = latest - earliest > marginsMs[1] ? [earliest, latest] : [earliest];
   /** @type {(leads: number[]) => Promise<number>} */
   const attempt = ([lead, ...longer]) => {
-    const soon = async (/** @type {Status} */ { closesMs }) => {
-      const soonMs = Math.ceil(performance.now() + lead);
-      return soonMs < closesMs && soonMs;
+    const soon = async (/** @type {Status} */ status) => {
+      const soonMs = () => Math.ceil(performance.now() + lead);
+      if (status.moves.length > 0 && soonMs() < status.closesMs) await checkExtension(writer, status, options);
+      return soonMs() < status.closesMs && soonMs();
     };
     return move(writer, id, soon, options).catch((error) => (error.reason === "InvalidJob" && longer.length > 0 ? attempt(longer) : Promise.reject(error)));
   };

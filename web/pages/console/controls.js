@@ -138,7 +138,7 @@ export function confirm(title, text, label, work) {
     const news = await work();
     closeDialog();
     return news;
-  }, h("p", text)));
+  }, typeof text === "string" ? h("p", text) : text));
 }
 
 export async function copy(text, what) {
@@ -157,7 +157,7 @@ export function settled() {
   return Promise.race([Promise.all(firstDraws.splice(0)), new Promise((resolve) => setTimeout(resolve, refreshMs))]);
 }
 
-/** An element that is redrawn every so often and after each change, until the page is left. It must hold no field. */
+/** An element that is redrawn every so often and after each change, until its page is left or its dialog closed. It must hold no field. */
 export function live(draw, everyMs = refreshMs) {
   const element = h("div.stack");
   let [asked, shown, pending, restUntil] = [0, 0, 0, 0];
@@ -175,12 +175,16 @@ export function live(draw, everyMs = refreshMs) {
     if (mine > shown) patch(element, contents);
     shown = Math.max(shown, mine);
   };
-  const timer = setInterval(() => !document.hidden && pending === 0 && performance.now() > restUntil && element.refresh(), everyMs);
-  addEventListener("changed", element.refresh);
-  addEventListener("hashchange", () => {
+  const stop = () => {
     clearInterval(timer);
     removeEventListener("changed", element.refresh);
-  }, { once: true });
+  };
+  const timer = setInterval(() => {
+    if (element.closest("dialog:not([open])")) stop();
+    else if (!document.hidden && pending === 0 && performance.now() > restUntil) element.refresh();
+  }, everyMs);
+  addEventListener("changed", element.refresh);
+  addEventListener("hashchange", stop, { once: true });
   firstDraws.push(element.refresh());
   return element;
 }

@@ -9,6 +9,7 @@ import { attempt, button, closeDialog, confirm, dialog, editing, form, go, live 
 import { stagePill, titleOf } from "./polls.js";
 import { isClosing, isUnderWay, meetingPaceMs, progressOf, readMeeting, resultReader } from "./room.js";
 import { launch } from "./standing.js";
+import { closeVotingDialog } from "./times.js";
 
 /** @typedef {import("./times.js").Status} Status */
 /** @typedef {ReturnType<typeof resultReader>} ResultReader */
@@ -28,7 +29,7 @@ export async function meetingTab({ poll: roll, path }) {
   const floor = live(async () => {
     const { current, alsoOpen } = await readMeeting(roll.id);
     return current && Promise.all([current, ...alsoOpen].map(async (poll, i) =>
-      card(h("span.motion", titleOf(poll)), null, await progressOf(poll, readResult), chairsControls(poll, i > 0 ? `-${i}` : ""))));
+      card(h("span.motion", titleOf(poll)), null, await progressOf(poll, readResult), chairsControls(roll, poll, i > 0 ? `-${i}` : ""))));
   }, meetingPaceMs);
   return h("div.columns",
     h("div.stack", { id: "meeting" }, floor, live(async () => agendaCard(roll, await polls())), next, live(async () => votesCard(await polls(), readResult))),
@@ -41,19 +42,21 @@ export async function meetingTab({ poll: roll, path }) {
         h("div.actions", button("new-poll-on-roll", "", "New poll on this roll", async () => go(`poll/${await api("POST", `${path}/polls`)}`))))));
 }
 
-/** Each button names its own motion, so none can act on one that has since taken its place. @type {(poll: Status, suffix: string) => unknown[]} */
-function chairsControls(poll, suffix) {
-  const { id, stage, voted, voters, min_ballots, cannot_close, trouble, danger } = poll;
+/** Each button names its own motion, so none can act on one that has since taken its place. @type {(roll: Status, poll: Status, suffix: string) => unknown[]} */
+function chairsControls(roll, poll, suffix) {
+  const { id, stage, voted, min_ballots, cannot_close, may_set_aside, trouble, danger } = poll;
   const warnings = [danger && notice("bad", "This vote is at risk", danger), trouble && notice("warn", trouble, "The console keeps trying.")];
   if (stage !== "open" || isClosing(poll)) return warnings;
-  const close = () => confirm("Close voting?", `${count(voters - voted, "member has", "members have")} not voted on “${poll.title}”. They get three seconds more.`, "Close voting", () => api("POST", `polls/${id}/close`));
+  const latest = async () => (await readMeeting(roll.id)).polls.find((other) => other.id === id) ?? poll;
+  const close = () => closeVotingDialog("Close voting?", "Close voting", `polls/${id}`, latest, meetingPaceMs);
   const withdraw = () => confirm("Withdraw this motion?", `You can until somebody votes on “${poll.title}”.`, "Withdraw it", () => api("POST", `polls/${id}/cancel`));
-  const lapses = `“${poll.title}” leaves this page and the room's screen. The network cannot end it yet, so members can still vote on it until ${date(poll.closes_ms)}. If too few have by then, it has no result.`;
-  const setAside = () => confirm("Set this motion aside?", lapses, "Set it aside", () => api("POST", `polls/${id}/aside`));
+  const ends = `“${poll.title}” ends now, on members' pages too. Its votes are never opened, and nothing is decided. This cannot be undone.`;
+  const setAside = () => confirm("Set this motion aside?", ends, "Set it aside", () => api("POST", `polls/${id}/aside`));
   return [
     warnings,
     cannot_close && h("p.muted", { id: "cannot-close" }, voted < min_ballots ? `It can be closed once ${number(min_ballots)} have voted, so that each vote stays secret.` : cannot_close),
-    h("div.actions", !cannot_close && button(`close-voting${suffix}`, ".primary.large", "Close voting…", close), cannot_close && voted > 0 && button(`set-aside${suffix}`, "", "Set it aside…", setAside)),
+    cannot_close && voted > 0 && !may_set_aside && h("p.muted", `Until then it stays open, at most until ${date(poll.closes_ms)}. To set a motion aside, the network needs edition 5 of its rules.`),
+    h("div.actions", !cannot_close && button(`close-voting${suffix}`, ".primary.large", "Close voting…", close), cannot_close && voted > 0 && may_set_aside && button(`set-aside${suffix}`, "", "Set it aside…", setAside)),
     voted === 0 && h("p", button(`withdraw${suffix}`, ".slight", "Withdraw the motion…", withdraw)),
   ];
 }

@@ -97,7 +97,7 @@ function stateOf(poll) {
   ];
 }
 
-function actions({ id, stage, fee, is_roll }, path, latest) {
+function actions({ id, stage, fee, roll, is_roll, may_set_aside }, path, latest) {
   const preview = async () => {
     await allSaved();
     await get(`${path}/preview`); // which says what is wrong, if anything is
@@ -120,7 +120,7 @@ function actions({ id, stage, fee, is_roll }, path, latest) {
         && editing(consent, "delete").tick("unreleased", "Never release.", "A result that is locked will stay so, and this console will no longer show it.")));
   };
   const refund = `You get back its fee of ${count(fee, "coin")}, but not the rest of the price, which was the network's charge.`;
-  const cancel = () => confirm("Cancel this poll?", `Every link stops working. ${refund} You can cancel only until somebody votes.`, "Cancel the poll", () => api("POST", `${path}/cancel`));
+  const cancel = () => confirm("Cancel this poll?", `${roll ? "Nobody can then vote in it" : "Every link stops working"}. ${refund} You can cancel only until ${may_set_aside ? "it has enough votes for a result" : "somebody votes"}.`, "Cancel the poll", () => api("POST", `${path}/cancel`));
   return h("div.actions",
     !is_roll && button("preview", "", "Preview", preview),
     button("copy", "", "Duplicate", duplicate),

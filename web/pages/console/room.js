@@ -7,6 +7,7 @@ import { number } from "../explorer/format.js";
 import { bar } from "../explorer/parts.js";
 import { get } from "./api.js";
 import { live } from "./controls.js";
+import { quorumLine } from "./times.js";
 
 /** @typedef {import("./times.js").Status} Status */
 
@@ -19,7 +20,7 @@ export const isClosing = ({ close_moves = [] }) => close_moves.slice(-1).some(({
 const meetingMs = 12 * 3_600_000;
 
 /** @param {Status} poll */
-const isOfThisMeeting = ({ in_meeting, set_aside, stage, closes_ms = Infinity }) => in_meeting && !set_aside && stage !== "draft" && closes_ms > Date.now() - meetingMs;
+const isOfThisMeeting = ({ in_meeting, stage, closes_ms = Infinity }) => in_meeting && stage !== "draft" && closes_ms > Date.now() - meetingMs;
 
 /** @param {Status} [poll] */
 export const isUnderWay = (poll) => ["launching", "opening", "open"].includes(poll?.stage ?? "");
@@ -54,7 +55,8 @@ export function resultReader() {
 export async function progressOf(poll, readResult) {
   const { stage, voted, voters } = poll;
   if (stage === "launching" || stage === "opening") return notice("busy", "Voting is about to open");
-  if (stage === "failed") return notice("warn", poll.cancelled ? "Withdrawn" : "No result", !poll.cancelled && poll.failure);
+  if (poll.set_aside) return [notice("warn", "Set aside", "Its votes were never opened, and nothing is decided."), quorumLine(poll)];
+  if (stage === "failed") return poll.cancelled ? notice("warn", "Withdrawn") : [notice("warn", "No result", poll.failure), quorumLine(poll)];
   if (poll.archive.audit === "faulty") return notice("bad", "The audit found a fault", "Do not rely on this result.");
   if (poll.locked && stage === "complete") return notice("warn", "The result is locked", "It is shown here once the organiser releases it.");
   if (poll.has_result) {
@@ -72,6 +74,7 @@ export async function progressOf(poll, readResult) {
     h("p", h(`span.pill.${tone}`, { id: "motion-state" }, word)),
     h("p", { id: "motion-turnout" }, h("span.figure", number(voted)), h("span.muted", ` of ${number(voters)} have voted`)),
     bar(voted, voters, ".tall"),
+    quorumLine(poll),
   ];
 }
 
@@ -85,7 +88,8 @@ export async function roomPage(id) {
       h("h2.motion", quoted(current.title)),
       await progressOf(current, readResult),
       current.stage === "open" && (current.trouble ? notice("warn", "This count may be out of date") : h("p.muted", "Open your link to vote.")),
-      alsoOpen.map(({ title, voted, voters }) => notice("busy", ["Still open: ", quoted(title)], `${number(voted)} of ${number(voters)} have voted.`)),
+      alsoOpen.map(({ title, voted, voters, quorum }) =>
+        notice("busy", ["Still open: ", quoted(title)], `${number(voted)} of ${number(voters)} have voted.`, quorum && ` The quorum is ${quorum.met ? "met" : "not met"}.`)),
     ];
   };
   const room = h("div.room.stack", h("h1", quoted((await readMeeting(id)).roll.title)), live(screen, meetingPaceMs));

@@ -5,6 +5,7 @@ import { count, number } from "../explorer/format.js";
 import { card } from "../explorer/parts.js";
 import { api, saveOver } from "./api.js";
 import { button, closeDialog, confirm, editing, form } from "./controls.js";
+import { endingOf } from "./ending.js";
 import { saveSoon } from "./saving.js";
 
 /** @typedef {import("./times.js").Status & {versions: object, breakdowns?: string[], groups?: {group: string}[]}} Roll */
@@ -59,9 +60,9 @@ export function membership(member, name, roll, path, next) {
   const change = async () => {
     await api("PUT", `${path}/member`, terms);
     closeDialog();
-    return `That is changed, and the old link can no longer vote. ${await next()}`;
+    return `That is changed, and the old link ${(await endingOf(roll)).outcome}. ${await next()}`;
   };
-  const remove = () => confirm(`Remove ${name}?`, "Their link stops working. Votes that they have cast stay counted.", "Remove them", async () => {
+  const remove = async () => confirm(`Remove ${name}?`, (await endingOf(roll)).warning, "Remove them", async () => {
     await api("DELETE", `${path}/member`, { voter: member.id });
     return `${name} is no longer a member.`;
   });

@@ -1,9 +1,9 @@
 // When a poll opens, and moving its close.
 
-import { h } from "../common/dom.js";
-import { date } from "../explorer/format.js";
+import { h, notice } from "../common/dom.js";
+import { date, number } from "../explorer/format.js";
 import { api, Problem } from "./api.js";
-import { button, closeDialog, confirm, dialog, editing, form, instantOf, localInput, readLocal, zone } from "./controls.js";
+import { button, closeDialog, dialog, editing, form, instantOf, live, localInput, readLocal, zone } from "./controls.js";
 
 /**
  * What these pages read of a poll's status.
@@ -20,7 +20,10 @@ import { button, closeDialog, confirm, dialog, editing, form, instantOf, localIn
  * @property {string} [cannot_close]
  * @property {{at: string, from: string, to: string}[]} [close_moves]
  * @property {boolean} [in_meeting]
+ * @property {boolean} [may_set_aside]
  * @property {boolean} [set_aside]
+ * @property {boolean} [ended_links_change]
+ * @property {{needed: string, cast: string, met: boolean}} [quorum] by weight
  * @property {number} [news_ms]
  * @property {boolean} [weighted]
  * @property {boolean} [cancelled]
@@ -66,12 +69,36 @@ export const movingFields = (plan, changed) => [
   timeFields(plan, "latest_close", "You may extend it", [[undefined, "By as long again, up to a week"], ["date", "Up to a date"]], changed),
 ];
 
+/** How a poll stands against its quorum, if it has one. @param {Status} poll */
+export function quorumLine({ quorum }) {
+  if (!quorum) return null;
+  const figures = `It needs ${number(/** @type {any} */ (quorum.needed))}, and the votes cast weigh ${number(/** @type {any} */ (quorum.cast))}.`;
+  return h("div.quorum", notice(quorum.met ? "good" : "warn", quorum.met ? "The quorum is met" : "The quorum is not met", figures));
+}
+
+/**
+ * Its figures keep up with the votes until it is answered.
+ * @type {(title: string, label: string, path: string, latest: () => Promise<Status>, everyMs?: number) => Promise<void>}
+ */
+export async function closeVotingDialog(title, label, path, latest, everyMs) {
+  const standing = live(async () => {
+    const poll = await latest();
+    return [
+      h("p", `${number(poll.voted)} of ${number(poll.voters)} have voted on “${poll.title}”. It closes in three seconds, for good.`),
+      quorumLine(poll),
+      poll.quorum?.met === false && h("p", "If you close it now, it will decide nothing."),
+    ];
+  }, everyMs);
+  await standing.refresh();
+  dialog(title, form("confirm", label, () => api("POST", `${path}/close`).then(closeDialog), standing));
+}
+
 /** @type {(path: string, latest: () => Promise<Status>) => unknown[]} */
 export function moveButtons(path, latest) {
   const close = async () => {
-    const { cannot_close, voters, voted } = await latest();
+    const { cannot_close } = await latest();
     if (cannot_close) throw new Problem(cannot_close);
-    confirm("Close this poll now?", `${voted} of ${voters} have voted. It closes in three seconds, for good.`, "Close the poll", () => api("POST", `${path}/close`));
+    await closeVotingDialog("Close this poll now?", "Close the poll", path, latest);
   };
   return [button("extend", "", "Extend…", async () => extensionDialog(await latest(), path)), button("close-early", "", "Close now…", close)];
 }

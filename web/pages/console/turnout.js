@@ -5,10 +5,11 @@ import { count, number, percent } from "../explorer/format.js";
 import { bar, card, tiles } from "../explorer/parts.js";
 import { groupLabel } from "../explorer/words.js";
 import { live } from "./controls.js";
+import { quorumLine } from "./times.js";
 
 export const turnoutTab = ({ latest }) => live(async () => turnout(await latest()));
 
-function turnout({ id, roll, stage, voters, voted, groups, messages, progress, revoked, spare, min_ballots, group_minimum }) {
+function turnout({ id, roll, stage, voters, voted, groups, messages, progress, revoked, spare, min_ballots, group_minimum, quorum }) {
   const line = ({ breakdown, group, voters, voted }) =>
     h("li", h("span", quoted(groupLabel(breakdown, group))), h("span.muted", `${number(voted)} of ${number(voters)}`), h("strong", percent(voted, voters)), bar(voted, voters, ".tall"));
   const open = stage === "open";
@@ -19,6 +20,7 @@ function turnout({ id, roll, stage, voters, voted, groups, messages, progress, r
       ["Reached by email", number(progress.reached), `${number(messages?.waiting)} waiting, ${number(messages?.failed)} refused`],
       [roll ? "Links revoked on this roll" : "Links replaced", number(revoked), open && `${count(spare, "voter")} can still be added`],
     ),
+    quorumLine({ quorum }),
     open && voted < min_ballots && notice("warn", `A result needs ${count(min_ballots, "vote")}.`, "With fewer, the votes are never opened, so that each stays secret."),
     card(groups ? "Turnout by group" : "Turnout", open && h("span.muted.small", "The votes stay encrypted until the close"),
       h("ul.chart", { id: "turnout" }, line({ group: "Everyone", voters, voted }), groups?.map(line)),

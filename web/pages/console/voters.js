@@ -5,15 +5,17 @@ import { count, date, number, weighed } from "../explorer/format.js";
 import { card, pager, searchBox, table } from "../explorer/parts.js";
 import { api, get, openTab, Problem, save } from "./api.js";
 import { button, closeDialog, copy, dialog, editing, form, live } from "./controls.js";
+import { endingOf } from "./ending.js";
 import { whyWaiting } from "./invitations.js";
 import { membership } from "./standing.js";
 
 const selections = { all: "Everyone", "not-voted": "Not voted", voted: "Voted", failed: "Mail refused", "no-address": "No address" };
 const states = { waiting: ["busy", "waiting"], sent: ["good", "sent"], failed: ["bad", "refused"], dropped: ["plain", "not sent"] };
 
-function delivery({ email, message, revoked, left }) {
+function delivery({ email, message, revoked, left }, { roll, is_roll }) {
   if (left) return h("span.muted", "No longer a member");
   if (revoked) return h("span.muted", "Another copy of this console replaced their link");
+  if (!message && email && roll && !is_roll) return h("span.muted", "No reminder. Links go out from the roll");
   if (!message) return h("span.muted", email ? "Nothing sent" : "No address");
   const [tone, word] = states[message.state];
   const when = message.state === "sent" && date(message.time_ms);
@@ -41,7 +43,7 @@ export function votersTab({ poll, path, latest, detail }) {
         poll.groups && ["Group", ({ group }) => quoted(group ?? ""), ".wide.group-column"],
         poll.weighted && ["Weight", ({ weight }) => weighed(weight, poll.weight_decimals), ".wide"],
         !poll.is_roll && ["Vote", ({ voted, revoked, unread }) => (voted ? h("span.pill.good", "Voted") : h("span.pill.plain", revoked || unread ? "Not known" : "Not voted"))],
-        ["Latest message", delivery],
+        ["Latest message", (voter) => delivery(voter, poll)],
         open && [h("span.unseen", "Their link"), mend, ".end"],
       ].filter(Boolean), voters, "Nobody.")),
       pager(`${number(first + 1)}–${number(last)} of ${number(total)}`, page > 0 && change({ page: page - 1 }), last < total && change({ page: page + 1 })),
@@ -115,9 +117,10 @@ function addDialog(poll, path) {
   ));
 }
 
-function voterDialog(voter, poll, path, latest) {
+async function voterDialog(voter, poll, path, latest) {
   const { id } = poll;
   const asked = { voter: voter.id, email: voter.email ?? "" };
+  const [ending, consent] = [await endingOf(poll), { no_address: false }];
   const resend = async () => {
     if (asked.email.trim() !== voter.email) throw new Problem("The same link goes only to the same address. To use the one that you have typed, replace the link.");
     await api("POST", `${path}/resend`, asked);
@@ -125,9 +128,10 @@ function voterDialog(voter, poll, path, latest) {
     return `A message with the same link is waiting${whyWaiting(await latest(), await get("mail"))}`;
   };
   const replace = async () => {
+    if (voter.email && !asked.email.trim() && !consent.no_address) throw new Problem(`With no address, ${voter.email} is erased, and they get no more mail. Type an address, or tick the box.`);
     await api("POST", `${path}/replace`, asked);
     closeDialog();
-    return `The old link can no longer vote. ${await next(path, asked.email)}`;
+    return `The old link ${ending.outcome}. ${await next(path, asked.email)}`;
   };
   dialog(`The link of ${labelOf(voter)}`,
     h("h3", "Have they mislaid it?"),
@@ -138,8 +142,10 @@ function voterDialog(voter, poll, path, latest) {
     h("hr"),
     h("h3", "Is the address wrong, or could someone else have it?"),
     form("replace", "Replace the link", replace,
-      h("p.small", poll.roll ? "The old link is revoked, and any votes that it has cast stay counted. " : "The old link is revoked, unless it has voted already. ", "The public record shows that a link was replaced, but not whose."),
-      editing(asked, "replace").text("email", "Send the new link to")),
+      ending.warning,
+      h("p.small", "The public record shows that a link was replaced, but not whose."),
+      editing(asked, "replace").text("email", "Send the new link to"),
+      voter.email && editing(consent, "replace").tick("no_address", "They no longer have an address.", "Needed only if you leave it empty.")),
     poll.is_roll && membership(voter, labelOf(voter), poll, path, () => next(path, voter.email)),
   );
 }

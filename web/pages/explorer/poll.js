@@ -75,7 +75,7 @@ function pollView(job, view, draw) {
 
 function failureNotice(job, failure) {
   const [tone, title] = isCancelled(job) ? ["warn", "This poll was cancelled"] : ["bad", "This poll ended without a result"];
-  return notice(tone, title, explainFailure(failure), ` Its fee of ${count(job.requested.spec.fee, "coin")} was refunded. The network's charge was not. `, h("code.muted", failure));
+  return notice(tone, title, explainFailure(failure, job), ` Its fee of ${count(job.requested.spec.fee, "coin")} was refunded. The network's charge was not. `, h("code.muted", failure));
 }
 
 function timeline(job) {

@@ -21,6 +21,7 @@ const failures = {
   LedgerUnavailable: "The network's ledger was down for too long. No member is to blame.",
 };
 
-export function explainFailure(name) {
+export function explainFailure(name, { requested, sealed }) {
+  if (name === "Cancelled" && requested.spec.maySetAside && sealed) return "Its chair set it aside, with too few votes for a result. None was decrypted, and nothing is decided.";
   return failures[name] ?? `The reason given is ${name}.`;
 }

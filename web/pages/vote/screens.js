@@ -21,7 +21,7 @@ const eyebrow = (text) => h("p.eyebrow", text);
 const titleOf = (poll) => quoted(poll.title || say("poll.numbered", { poll: String(poll.id ?? "") }));
 const pollLink = (id, key) => h("a.button", { href: `/results/${id}` }, say(key));
 const dock = (status, ...contents) => h("div.dock", h("p", status), contents);
-const whyFailed = ({ failure, shutOut }) => say(canSay(`failed.${failure}`) ? `failed.${failure}` : "failed.network") + (shutOut ? ` ${say("result.shutOut")}.` : "");
+const whyFailed = ({ failure, maySetAside, shutOut }) => say(failure === "Cancelled" && maySetAside ? "failed.setAside" : canSay(`failed.${failure}`) ? `failed.${failure}` : "failed.network") + (shutOut ? ` ${say("result.shutOut")}.` : "");
 const notCast = (poll, isChange) => say(poll.isPreview ? "preview" : isChange ? "change.notCast" : "notCast");
 
 function folded(summary, ...contents) {

@@ -152,11 +152,12 @@ func (c *Client) CheckOpened(ctx context.Context, job *api.Job) error {
 	return err
 }
 
-// CheckEarlyClose says why the ledger would not bring a poll's close forward to some time, as far as its record shows.
+// CheckEarlyClose says why a poll's close may not be brought forward to some time, as far as its record shows.
 func CheckEarlyClose(job *api.Job, closes time.Time) error {
 	const invalid = api.Reason_REASON_INVALID_JOB
 	spec, ballots := job.Spec(), job.GetTurnout().GetBallots()
-	earliest, _ := spec.CloseRange()
+	// Voters have been told of any extension. Before edition 5 only this check holds the organiser to it.
+	earliest := cmp.Or(spec.GetEarliestCloseMs(), job.ClosesMs())
 	switch isEarly := closes.UnixMilli() < earliest; {
 	case isEarly && (spec.GetChanges() > 0 || spec.GetRollBeginsEmpty() || spec.GetVersion() == 0):
 		return api.Refuse(invalid, "voters were promised that poll %d stays open until %s", job.GetId(), zoned(earliest))
