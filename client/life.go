@@ -69,7 +69,7 @@ func (n *Network) Extend(ctx context.Context, key ed25519.PrivateKey, number uin
 }
 
 // CloseEarly closes a poll some three seconds from now. It must have its MinBallots, and before its
-// EarliestClose everybody's. It is safe to repeat.
+// EarliestClose everybody's. With none, that is its present close. It is safe to repeat.
 func (n *Network) CloseEarly(ctx context.Context, key ed25519.PrivateKey, number uint64) error {
 	_, err := n.organiser.CloseNow(ctx, key, number)
 	return err

@@ -28,7 +28,7 @@ type Status struct {
 	CannotClose   string            `json:"cannot_close,omitempty"`
 	Moves         []organising.Move `json:"close_moves,omitempty"`
 	NewsMs        int64             `json:"news_ms,omitempty"`
-	Quorum        *Quorum       `json:"quorum,omitempty"`
+	Quorum        *Quorum           `json:"quorum,omitempty"`
 	// MaySetAside says that it was launched with that right, and SetAside that it ended so.
 	MaySetAside bool `json:"may_set_aside,omitempty"`
 	SetAside    bool `json:"set_aside,omitempty"`

@@ -36,6 +36,9 @@ func (q QuestionResult) headline() string {
 		}
 		return optionLines(q.Options, func(o optionResult) string { return fmt.Sprintf("%.1f%%", 100*float64(o.total)/max(whole, 1)) })
 	case kind == question.Quadratic && len(q.Options) > fewOptions:
+		if shown := q.leaders(fewOptions); len(shown) > 0 && len(shown) <= mostHeadlineLines {
+			return optionLines(shown, optionResult.signed)
+		}
 		return q.howMany("got more votes for than against")
 	case kind == question.Quadratic:
 		return optionLines(q.Options, optionResult.signed)
@@ -65,13 +68,22 @@ func (q QuestionResult) mostPicked() string {
 	case places == 1:
 		places = fewOptions
 	}
-	slices.SortStableFunc(picked, func(a, b optionResult) int { return cmp.Compare(b.total, a.total) })
-	last := picked[min(places, len(picked))-1]
-	shown := slices.DeleteFunc(picked, func(o optionResult) bool { return o.total < last.total })
+	shown := q.leaders(places)
 	if len(shown) > mostHeadlineLines {
 		return q.howMany("got votes")
 	}
 	return optionLines(shown, votes)
+}
+
+// leaders are those above zero in the first places, and all that tie with the last of them.
+func (q QuestionResult) leaders(places int) []optionResult {
+	sorted := q.aboveZero()
+	if len(sorted) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(sorted, func(a, b optionResult) int { return cmp.Compare(b.total, a.total) })
+	last := sorted[min(places, len(sorted))-1]
+	return slices.DeleteFunc(sorted, func(o optionResult) bool { return o.total < last.total })
 }
 
 func (q QuestionResult) aboveZero() []optionResult {

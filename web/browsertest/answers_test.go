@@ -34,6 +34,7 @@ func TestAHeadlineClaimsOnlyWhatItsQuestionDecides(t *testing.T) {
 		{ask("Which streets?", pick, 9, "a b c d e f g h i j"), [3]voting.Answer{{0, 1, 2, 3, 4, 5, 6, 7, 8}}, "9 of 10 options got votes"},
 		{ask("Share out 10", budget, 10, "Park Pool Road Roof"), [3]voting.Answer{{5, 5, 0, 0}, {9, 0, 1, 0}, {10, 0, 0, 0}}, "3 of 4 options got a share"},
 		{ask("What matters?", quadratic, 4, "Cars Noise"), [3]voting.Answer{{-1, -1}, {0, -2}, {0, 0}}, "Cars: -1\nNoise: -3"},
+		{ask("What else?", quadratic, 4, "Air Bins Cats Dogs"), [3]voting.Answer{{0, 2, 0, 0}, {-1, 1, 0, 1}, {0, 0, 0, 0}}, "Bins: +3\nDogs: +1"},
 		{ask("Who should chair?", ranking, 0, "Zoë Bo"), [3]voting.Answer{{1, 2}, {1, 2}, {2, 1}}, "Zoë"},
 	}
 	browser, n := startBrowser(t), startNetwork(t, "standard", 3, 1)

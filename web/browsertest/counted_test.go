@@ -120,6 +120,7 @@ func TestCountedIsSaidOnlyOfTheseAnswers(t *testing.T) {
 		page.click("#change-vote")
 		second := page.castOption(1)
 		page.wantReceipt("counted", second)
+		evaluate[chromedp.Void](page, strings.Replace(without, "METHOD", "GetAgenda", 1)+"undefined") // or the page might hear of the close first
 		m.close(poll)
 		_, err := m.chair.Result(t.Context(), poll)
 		must(t, err)

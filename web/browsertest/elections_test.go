@@ -317,6 +317,7 @@ func (o *office) district(t *testing.T) {
 	e.end()
 	page = e.compare()
 	wantAll(t, page.text("#answers"), "Funded: 7 options, for 927 of 1,000", "Elected: Ada\nTied: Bo; Cy")
+	wantAll(t, page.text("#answers .small"), "Funded: ")
 	wantAll(t, page.text(".cross-tab"), "by Bank", "by Age", "Everyone13 votedweight 14.65")
 	page.do(chromedp.EmulateViewport(phone, 800))
 	page.inspect("elections-district")

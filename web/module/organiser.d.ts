@@ -38,7 +38,7 @@ export interface Organiser {
   wait(id: number, options?: Retrying): Promise<Result>;
   /** Puts the close off, up to latestCloseMs. This and `close` return the new close, and are safe to repeat. */
   extend(id: number, closesMs: number, options?: Retrying): Promise<number>;
-  /** Closes a poll some 3 s from now. It must have its minimum of ballots; and before earliestCloseMs, everybody's. */
+  /** Closes a poll some 3 s from now. It must have its minimum of ballots; and before earliestCloseMs, or with none its present close, everybody's. */
   close(id: number, options?: Retrying): Promise<number>;
   /** Ends a poll in which nobody has voted, and has its fee refunded, but not its charge. */
   cancel(id: number, options?: Retrying): Promise<void>;

@@ -28,8 +28,10 @@ export function headlineOf(question, picks, isQuorate = true) {
     return { lines: linesOf(options, ({ total }) => percent(Number(total), whole)), note: "Of all that was shared out" };
   }
   if (kind === "quadratic") {
-    if (options.length > few) return howMany(options, "got more votes for than against");
-    return { lines: linesOf(options, ({ total }) => `${Number(total) < 0 ? "" : "+"}${figure(total)}`), note: "Votes for, less those against" };
+    const shown = options.length > few ? leaders(options, few) : options;
+    if (shown.length === 0 || shown.length > mostLines) return howMany(options, "got more votes for than against");
+    const note = options.length > few ? `The best of ${count(options.length, "option")}, by votes for, less those against` : "Votes for, less those against";
+    return { lines: linesOf(shown, ({ total }) => `${Number(total) < 0 ? "" : "+"}${figure(total)}`), note };
   }
   const lines = linesOf(options, ({ mean }) => (mean === undefined ? "no answers" : `${decimal(mean)} on average`));
   return { lines, note: steps && `On a scale from ${steps[0]} to ${steps.at(-1)}` };
@@ -68,7 +70,7 @@ function verdict(question) {
   if (onlyOrders(question)) return tied.length > 0 ? { lines: [`A tie: ${tied.join(", ")}`] } : { lines: winners, note: lot || "Ranked first" };
   const ties = tied.length > 0 ? [`${too_many_ties ? "Undecided, among too many ties to follow" : "Tied"}: ${tied.join("; ")}`] : [];
   if (!funds) return { lines: [...(winners.length > 0 ? [`Elected: ${winners.join("; ")}`] : []), ...ties], note: lot };
-  return { lines: [`Funded: ${count(winners.length, "option")}, for ${figure(spent)} of ${figure(funds)}`, ...ties], note: [winners.join("; "), lot].filter(Boolean).join(". ") };
+  return { lines: [`Funded: ${count(winners.length, "option")}, for ${figure(spent)} of ${figure(funds)}`, ...ties], note: [winners.length > 0 && `Funded: ${winners.join("; ")}`, lot].filter(Boolean).join(". ") };
 }
 
 /**
@@ -80,13 +82,18 @@ function verdict(question) {
 function mostPicked(options, picks) {
   /** @param {Option} option */
   const votes = ({ total }) => count(Number(total), "vote");
-  const picked = options.filter(isAboveZero).sort((a, b) => Number(b.total) - Number(a.total));
-  if (picked.length === 0 && options.length > 1) return { lines: ["No option got a vote"] };
+  const shown = leaders(options, picks === 1 ? few : picks);
+  if (shown.length === 0 && options.length > 1) return { lines: ["No option got a vote"] };
   if (picks === 1 && options.length <= few) return { lines: linesOf(options, votes) };
-  const last = picked.slice(0, picks === 1 ? few : picks).at(-1);
-  const shown = picked.filter(({ total }) => Number(total) >= Number(last?.total));
   if (shown.length > mostLines) return howMany(options, "got votes");
   return { lines: linesOf(shown, votes), note: `The most picked of ${count(options.length, "option")}` };
+}
+
+/** Those above zero in the first places, and all that tie with the last of them. @type {(options: Option[], places: number) => Option[]} */
+function leaders(options, places) {
+  const sorted = options.filter(isAboveZero).sort((a, b) => Number(b.total) - Number(a.total));
+  const last = sorted.slice(0, places).at(-1);
+  return sorted.filter(({ total }) => Number(total) >= Number(last?.total));
 }
 
 /** @param {Option} option */

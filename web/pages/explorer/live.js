@@ -8,8 +8,18 @@ import { duration } from "./format.js";
 
 let ledgerAheadMs = 0;
 
-export function ask(method, request) {
-  return call(location.origin, method, request);
+/** How long a call may bring nothing before the page stops saying that it is live. */
+const overdueMs = 3000;
+let onOverdue;
+
+export async function ask(method, request) {
+  let timer;
+  const wait = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => onOverdue?.(), overdueMs);
+  };
+  wait();
+  return call(location.origin, method, request, { onBytes: wait }).finally(() => clearTimeout(timer));
 }
 
 /** Without its accounts. */
@@ -71,19 +81,24 @@ function showConnection(tone, text) {
 export async function keepFresh(main, everyMs, refresh) {
   const trouble = h("div", { id: "trouble", role: "status" });
   main.before(trouble);
+  const showTrouble = () => {
+    patch(trouble, notice("warn", "The network is not answering", "What is shown may be out of date. This page keeps trying."));
+    showConnection("bad", "Reconnecting");
+  };
   for (;;) {
     while (document.hidden) await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
     try {
-      const again = await refresh();
+      onOverdue = showTrouble;
+      const again = await refresh().finally(() => (onOverdue = undefined));
       showConnection("good", "Live");
       patch(trouble);
       if (again === false) return;
     } catch (error) {
       const isMissing = error.reason === "NotFound" || error.reason === "Malformed";
-      patch(trouble, !isMissing && notice("warn", "The network is not answering", "What is shown may be out of date. This page keeps trying."));
+      if (isMissing) patch(trouble);
       if (isMissing) return showMissing(main, error);
       if (!error.reason) console.error(error);
-      showConnection("bad", "Reconnecting");
+      showTrouble();
     }
     await pause(everyMs);
   }

@@ -89,7 +89,7 @@ function timeline(job) {
     [job.drawn, "Committee drawn", () => took(job.requested, job.drawn), "Draw", "Waiting for randomness"],
     [job.keyed, "Key made", () => took(job.drawn, job.keyed), "Key", answers(job.dealings, "dealing")],
     [job.closed, "Sealed", () => `with ${count(job.turnout?.ballots, "ballot")}`, "Voting", `until ${date(closesMsOf(job))}`],
-    [published, "Result published", () => took(job.closed, published), "Decryption", answers(job.shares, "share")],
+    [published, job.isLocked ? "Counted, and locked" : "Result published", () => took(job.closed, published), "Decryption", answers(job.shares, "share")],
   ];
   const current = steps.findIndex(([milestone]) => !milestone);
   const step = (state, name, ...lines) => h(`li.${state}`, h("strong", name), lines.map((line) => h("span", line)));
@@ -111,7 +111,7 @@ function questionsCard(job) {
 
 function turnoutCard(job) {
   const { turnout: { ballots = 0, weight, batches, groups = [] } = {}, requested: { spec } } = job;
-  const [voters, names] = [rollSizeOf(job), groupNamesOf(spec)];
+  const [voters, names] = [Math.max(rollSizeOf(job), ballots), groupNamesOf(spec)];
   return card("Turnout", h("span.muted.small", percent(ballots, voters)),
     h("div.stack.tight",
       h("p", h("span.figure", number(ballots)), h("span.muted", ` of ${count(voters, "voter")}`)),

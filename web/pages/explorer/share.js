@@ -48,7 +48,7 @@ const checking = () => notice("busy", "Checking", "Fetching the proofs.");
 
 function outcome(job, view, draw) {
   if (job.final?.failure) return [notice("bad", "This poll has no result", explainFailure(nameOf(job.final.failure), job)), job.sealed && shutOutNotice(shutOutOf(job))];
-  if (!job.final) return notice("busy", "No result yet", `So far ${number(job.turnout?.ballots)} of ${number(rollSizeOf(job))} have voted. The votes stay encrypted until the close.`);
+  if (!job.final) return notice("busy", "No result yet", `So far ${number(job.turnout?.ballots)} of ${number(Math.max(rollSizeOf(job), job.turnout?.ballots ?? 0))} have voted. The votes stay encrypted until the close.`);
   if (job.isLocked) return lockedNotice();
   if (!job.result) return notice("busy", "Counting", "This browser is working out the result. A large poll takes some seconds.");
   const result = view.proven ?? job.result;

@@ -71,7 +71,7 @@ function spending({ words, least, costOf, inWords }) {
 
   function complaint(question, entry) {
     const values = answer(question, entry);
-    if (!values.every((value) => value >= least)) return { text: say("amount.wrong"), isUrgent: !entry.values.includes("-") };
+    if (!values.every((value) => value >= least)) return { text: say("amount.wrong"), isUrgent: !entry.values.some((typed) => typed === "-" || typed === "+") };
     const spent = spentOn(values);
     if (spent > question.max) return { text: say("amount.tooMuch", { spent, max: question.max }), isUrgent: true };
     return spent < question.min && { text: say("amount.tooLittle", { spent, min: question.min }) };

@@ -50,11 +50,12 @@ function controls(question, entry, name, changed, rows) {
   const idOf = (action, option) => `${name}-${action}-${option}`;
 
   /** An action returns the id of the button that takes the focus, since all are drawn anew. */
-  const act = (option, action) => () => {
+  const act = (option, action) => ({ detail }) => {
     const focused = action();
     if (tied.length > 0) tied[0] = false;
     draw();
-    lists.querySelector(`#${focused}`).focus({ preventScroll: true });
+    // The page stays still under a finger. A key's focus must be seen, or the next would rank an option unseen.
+    lists.querySelector(`#${focused}`).focus({ preventScroll: detail > 0 });
     const [place, text] = [ranking.answer(question, entry)[option], question.options[option]];
     news.textContent = place === noAnswer ? `${text}: ${say("ranking.unranked")}` : say("ranking.placed", { option: text, place });
     changed();

@@ -7,11 +7,13 @@ export function blankValues(question) {
   return { values: Array(shapeOf(question).options).fill("") };
 }
 
+export const latinDigits = (text) => text.replace(/[٠-٩۰-۹]/g, (digit) => digit.charCodeAt(0) & 15);
+
 /** Returns a whole number, or whenEmpty, or NaN. Digits may be Arabic, and spaces may part thousands. "1.000" means different things in different places, and is refused. */
 export function parse(typed, whenEmpty) {
-  const text = typed.trim().replace(/[٠-٩۰-۹]/g, (digit) => digit.charCodeAt(0) & 15).replace("−", "-");
+  const text = latinDigits(typed.trim()).replace("−", "-");
   if (text === "") return whenEmpty;
-  return /^-?(\d{1,10}|[1-9]\d{0,2}(\s\d{3}){1,3})$/.test(text) ? Number(text.replace(/\s/g, "")) + 0 : NaN;
+  return /^[-+]?(\d{1,10}|[1-9]\d{0,2}(\s\d{3}){1,3})$/.test(text) ? Number(text.replace(/\s/g, "")) + 0 : NaN;
 }
 
 /** Reads the values of a scale or a number, and gives NaN for any that it does not take. */

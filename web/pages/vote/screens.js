@@ -4,9 +4,10 @@
 import { digits, download, facts, h, notice, quoted } from "../common/dom.js";
 import { canSay, say, sayDate } from "../common/say.js";
 import { answerList, ballotForm } from "../form/form.js";
+import { latinDigits } from "../form/values.js";
 import { changeCard, changingNotice, unseenOffer } from "./changing.js";
 import { now } from "./clock.js";
-import { banner, live, show } from "./frame.js";
+import { banner, live, show, tell } from "./frame.js";
 import { resultCard } from "./meeting.js";
 import { isFinal, wordsFor } from "./refusals.js";
 import { addressOf } from "./storage.js";
@@ -27,6 +28,9 @@ const notCast = (poll, isChange) => say(poll.isPreview ? "preview" : isChange ? 
 function folded(summary, ...contents) {
   return h("details.card", h("summary", summary), h("div.stack", contents));
 }
+
+/** Its title says what matters. Unfolded, two of these would fill a phone's first screen. */
+const foldedNotice = (tone, title, text) => h(`div.notice.${tone}`, h("details", h("summary", title), text));
 
 function fingerprint(hex, explanation) {
   return h("section.fingerprint.stack.tight", h("h2", say("fingerprint")), digits(hex), h("p.muted.small", explanation));
@@ -90,10 +94,10 @@ export function questions(poll, voter, draft, { onSubmit, keep, goOn, ...handler
         ),
         timing(latest),
       ]),
-      (poll.isWeighted || weight !== 1) && notice("warn", say("weighted"), say("weighted.text")),
+      (poll.isWeighted || weight !== 1) && foldedNotice("warn", say("weighted"), say("weighted.text")),
       poll.hasLock && notice("plain", say("locked")),
-      isRanked && notice("warn", say("ranked"), say("ranked.text")),
-      poll.groups.length > 0 && poll.cellMin > 0 && notice("plain", say("grouped"), say("grouped.text", poll)),
+      isRanked && foldedNotice("warn", say("ranked"), say("ranked.text")),
+      poll.groups.length > 0 && poll.cellMin > 0 && foldedNotice("plain", say("grouped"), say("grouped.text", poll)),
       ballotForm(poll.questions, draft, { ...handlers, onSubmit: submit }, dock(notCast(poll, keep), button)),
       h("p.muted.small", say(secrecy), " ", poll.threshold && say("questions.trust", poll)),
     ];
@@ -188,24 +192,31 @@ export function failed(poll) {
   ]);
 }
 
-export function refused(error, poll, tryAgain = () => location.reload()) {
-  const key = `refused.${error.wasReset ? "Reset" : error.standingRoll ? "NeedsLink" : wordsFor(error.reason)}`;
+/** A reload with no connection would give the browser's own error page, and lose this one. */
+async function reloadIfReachable() {
+  tell({ isOffline: false });
+  await fetch("/vote", { method: "HEAD", cache: "no-store" }).then(() => location.reload(), () => tell({ isOffline: true }));
+}
+
+export function refused(error, poll, tryAgain = reloadIfReachable) {
+  const key = `refused.${error.wasReset ? "Reset" : error.standingRoll ? "NeedsLink" : error.wasLookedUp ? "Uncounted" : wordsFor(error.reason)}`;
   const shown = error.isLoneWord ? "loneWord" : key;
   show("refused", () => [
     { above: poll && eyebrow(titleOf(poll)), heading: say(shown), lead: say(`${shown}.text`, { said: say(key) }) },
     live(outcome),
     (poll?.organiser || poll?.contact) && facts(...organiserOf(poll)),
     !isFinal(error) && h("button.primary", { onclick: tryAgain }, say("tryAgain")),
+    !isFinal(error) && live(({ isOffline }) => isOffline && notice("warn", say("checkConnection"))),
     poll && ["TooLate", "NotCounted"].includes(error.reason) && pollLink(poll.id, "seePoll"),
     h("details.muted.small", h("summary", say("details")), h("code", { lang: "en", dir: "ltr" }, error.message)),
   ]);
 }
 
 export function lookUp(known) {
-  const field = (name, key, digits) => h("label.field", say(key), h("input", { name, required: true, inputmode: "numeric", pattern: `\\d{1,${digits}}` }));
+  const field = (name, key, digits) => h("label.field", say(key), h("input", { name, required: true, inputmode: "numeric", pattern: `\\s*[0-9٠-٩۰-۹]{1,${digits}}\\s*` }));
   const onsubmit = (event) => {
     event.preventDefault();
-    location.assign(addressOf(Object.fromEntries(new FormData(event.target))));
+    location.assign(addressOf(Object.fromEntries([...new FormData(event.target)].map(([name, typed]) => [name, latinDigits(typed.trim())]))));
   };
   const link = ({ poll, serial }) => h("a.button", { href: addressOf({ poll, serial }) }, say("lookup.voter", { poll: String(poll), serial: String(serial) }));
   show("lookup", () => [
