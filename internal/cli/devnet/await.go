@@ -55,7 +55,7 @@ func (n *Network) awaitBoxes(ctx context.Context) error {
 
 func (n *Network) awaitGateways(ctx context.Context) error {
 	for _, url := range n.GatewayURLs() {
-		gateway := ledgerclient.ViaGateways(n.Genesis, []string{url}, &http.Client{Transport: &http.Transport{}})
+		gateway := ledgerclient.ViaGateways(n.Genesis, []string{url}, &http.Client{Transport: &http.Transport{TLSClientConfig: n.Trust()}})
 		err := n.await(ctx, func(ctx context.Context) error {
 			_, err := gateway.Status(ctx)
 			return err

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -53,6 +54,8 @@ type Config struct {
 	Retention time.Duration
 	// Priced keeps the recommended prices. Otherwise a poll costs one coin, and the rest is free.
 	Priced bool
+	// HTTPS has the gateways serve that, with an ECDSA certificate. Clients need [Network.Trust].
+	HTTPS bool
 	// FoundFlags are further flags for the found command.
 	FoundFlags []string
 
@@ -62,6 +65,8 @@ type Config struct {
 	Flags func(*Node) []string
 	// Cores, if set, are the only ones that nodes may run on. It needs Linux.
 	Cores []int
+	// GatewayCores, if set, take their place for the gateways.
+	GatewayCores []int
 	// Niceness, if set, is that of the nodes' processes. Windows ignores it.
 	Niceness int
 }
@@ -83,6 +88,7 @@ type Network struct {
 	Boxes []*Node
 
 	handingOver sync.Mutex
+	roots       *x509.CertPool
 }
 
 // New opens the network in config.Dir, founding it if there is none. It starts
@@ -139,7 +145,7 @@ func New(config Config) (*Network, error) {
 			n.Operators = append(n.Operators, node)
 		}
 	}
-	return n, nil
+	return n, n.loadCertificate()
 }
 
 // found makes the keys and runs the binary's own found command, so that the
@@ -172,6 +178,11 @@ func (n *Network) found(config Config) ([]*Node, error) {
 	if err := each(nodes, (*Node).makeIdentity); err != nil {
 		return nil, err
 	}
+	if config.HTTPS {
+		if err := makeCertificate(n.Dir, nodes); err != nil {
+			return nil, err
+		}
+	}
 	var shard []string
 	for _, node := range nodes {
 		switch node.Kind {
@@ -182,7 +193,7 @@ func (n *Network) found(config Config) ([]*Node, error) {
 				args, shard = append(args, "--shard", strings.Join(shard, ",")), nil
 			}
 		case Gateway:
-			args = append(args, fmt.Sprintf("--gateway=%x,http://%s", []byte(node.Identity), node.Address))
+			args = append(args, fmt.Sprintf("--gateway=%x,%s", []byte(node.Identity), node.URL()))
 		case Operator:
 			args = append(args, fmt.Sprintf("--fund=%x=%d", []byte(node.Identity), node.Stake+pocketMoney))
 		}
@@ -199,7 +210,7 @@ func (n *Network) found(config Config) ([]*Node, error) {
 func place(config Config) ([]*Node, error) {
 	var nodes []*Node
 	add := func(kind Kind, prefix string, index int, stake uint64) {
-		nodes = append(nodes, &Node{Kind: kind, Index: index, Name: prefix + strconv.Itoa(index+1), Stake: stake})
+		nodes = append(nodes, &Node{Kind: kind, Index: index, Name: prefix + strconv.Itoa(index+1), Stake: stake, HTTPS: kind == Gateway && config.HTTPS})
 	}
 	for i := range config.Gateways {
 		add(Gateway, "gateway-", i, 0)
@@ -239,7 +250,7 @@ func (n *Network) Env() []string {
 func (n *Network) GatewayURLs() []string {
 	var urls []string
 	for _, gateway := range n.Gateways {
-		urls = append(urls, "http://"+gateway.Address)
+		urls = append(urls, gateway.URL())
 	}
 	return urls
 }

@@ -38,6 +38,7 @@ type Node struct {
 	Name  string `json:"name"`
 	// An operator listens on nothing, so its address only says which machine it is on.
 	Address string `json:"address"`
+	HTTPS   bool   `json:"https,omitempty"`
 	// Only operators have stake.
 	Identity genesis.Hex `json:"identity,omitempty"`
 	Stake    uint64      `json:"stake,omitempty"`
@@ -83,6 +84,9 @@ func (n *Node) makeIdentity() error {
 	return err
 }
 
+// beside returns the path of a file in the network's folder.
+func (n *Node) beside(name string) string { return filepath.Join(filepath.Dir(n.genesisPath), name) }
+
 func (n *Node) args() []string {
 	args := []string{string(n.Kind), "--genesis", n.genesisPath, "--keys", n.KeysDir}
 	switch n.Kind {
@@ -94,6 +98,9 @@ func (n *Node) args() []string {
 		args = append(args, "--listen", n.Address, "--data", n.DataDir)
 	case Operator:
 		args = append(args, "--data", n.DataDir, "--stake", strconv.FormatUint(n.Stake, 10))
+	}
+	if n.HTTPS {
+		args = append(args, "--tls-cert", n.beside(certificateFile), "--tls-key", n.beside(certificateKeyFile))
 	}
 	if n.config.Flags != nil {
 		args = append(args, n.config.Flags(n)...)
@@ -135,7 +142,14 @@ func (n *Node) Start() error {
 			cmd.Env = append(cmd.Env, "QUORUMGLASS_NO_GRACE=1")
 		}
 	}
-	if err := startOn(cmd, n.config.Cores); err != nil {
+	if n.HTTPS { // gateways try each other's URLs
+		cmd.Env = append(os.Environ(), "SSL_CERT_FILE="+n.beside(certificateFile))
+	}
+	cores := n.config.Cores
+	if n.Kind == Gateway && n.config.GatewayCores != nil {
+		cores = n.config.GatewayCores
+	}
+	if err := startOn(cmd, cores); err != nil {
 		return fmt.Errorf("starting %s: %w", n.Name, err)
 	}
 	if n.config.Niceness != 0 {
