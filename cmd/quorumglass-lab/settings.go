@@ -25,6 +25,7 @@ const adminOperators = 5
 type settings struct {
 	lab.Options
 	seed      uint64
+	bestRate  float64
 	nodeFlags map[devnet.Kind]*string
 	admin     int
 }
@@ -33,6 +34,7 @@ type settings struct {
 func (s *settings) addFounding(cmd *cobra.Command) {
 	s.addBinary(cmd)
 	cmd.Flags().Uint64Var(&s.seed, "seed", 0, "use this seed in place of the workload's")
+	cmd.Flags().Float64Var(&s.bestRate, "best-rate", 0, "size the workload's loads by so many `receipts` a second, as its ramp gave on these cores")
 	cmd.Flags().DurationVar(&s.Retention, "retention", 0, "how long the network keeps ballots and proofs, if not its default")
 }
 
@@ -65,6 +67,9 @@ func (s *settings) workload(cmd *cobra.Command, path string) (*workload.Workload
 func (s *settings) override(cmd *cobra.Command, w *workload.Workload) error {
 	if cmd.Flags().Changed("seed") {
 		w.Seed = s.seed
+	}
+	if cmd.Flags().Changed("best-rate") {
+		w.BestRate = s.bestRate
 	}
 	return w.Check()
 }

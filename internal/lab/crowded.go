@@ -40,7 +40,7 @@ func (s *session) crowd() (voters int) {
 
 // warmHeap readies the lab's own memory for a surge. The nodes meet the machine's as it is.
 func (s *session) warmHeap() (release func()) {
-	if s.crowd() == 0 {
+	if s.crowd() == 0 || s.plan.Workload.Devices != nil { // whose voters are other processes
 		return func() {}
 	}
 	return heappace.Warm(min(uint64(s.crowd())*heapPerVoter, 2*ballotMemory()))

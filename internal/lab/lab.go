@@ -59,11 +59,14 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (err error)
 	defer func() { err = errors.Join(err, s.close()) }()
 	if n := w.Network.NodeCores; n > 0 {
 		var takeBack func()
-		s.nodeCores, takeBack, err = usage.SetAside(n)
+		s.nodeCores, takeBack, err = usage.SetAside(n + w.Network.GatewayCores)
 		if err != nil {
 			return err
 		}
 		defer takeBack()
+		if w.Network.GatewayCores > 0 {
+			s.nodeCores, s.gatewayCores = s.nodeCores[:n], s.nodeCores[n:]
+		}
 	} else if s.crowd() > 0 {
 		s.nodeNiceness = crowdNiceness
 	}

@@ -26,9 +26,10 @@ func newTransport(proxy *url.URL) *http.Transport {
 	}
 }
 
-func observerTransport(proxy *url.URL, gateways int) *http.Transport {
+func (s *session) observerTransport(proxy *url.URL) *http.Transport {
 	t := newTransport(proxy)
-	t.MaxConnsPerHost = max(16, observerConnections/gateways)
+	t.TLSClientConfig = s.network.Trust()
+	t.MaxConnsPerHost = max(16, observerConnections/len(s.network.Gateways))
 	t.MaxIdleConnsPerHost = t.MaxConnsPerHost
 	return t
 }

@@ -36,9 +36,13 @@ type player struct {
 func newPlayer(s *session, part, parts int) (p *player, err error) {
 	p = &player{session: s, part: part, parts: parts}
 	proxy := s.proxy(relay.Client, false)
-	p.client, err = s.newClient(observerTransport(proxy, len(s.network.Gateways)))
+	p.client, err = s.newClient(s.observerTransport(proxy))
 	if err != nil {
 		return nil, err
+	}
+	if s.plan.Workload.Devices != nil {
+		p.voting = p.client
+		return p, p.startChildren()
 	}
 	p.voting, err = s.newClient(newSharedLines(proxy))
 	return p, err
@@ -74,6 +78,7 @@ func (p *player) play(ctx context.Context) {
 	stop := make(chan struct{})
 	defer close(stop)
 	go crowd.Run(ctx, stop)
+	defer p.children.run(ctx, p.log)()
 
 	var observer *observing.Observer
 	if p.leads() {
@@ -209,12 +214,12 @@ func (p *player) observe(ctx context.Context, observer *observing.Observer, poll
 	result, err := observer.Await(ctx, job.GetId())
 	tally := history.Tally{Poll: poll.Index, At: p.log.Now()}
 	if failed, ok := errors.AsType[*client.FailedError](err); ok {
-		tally.Fingerprint = history.NewRecord(failed.Job, p.log.Clock, p.names).Fingerprint
+		tally.Fingerprint, tally.Warns = history.NewRecord(failed.Job, p.log.Clock, p.names).Fingerprint, failed.ShutOut().Possible()
 	} else if err != nil {
 		tally.Error = err.Error()
 	} else {
 		tally.Counts, tally.Fingerprint = result.Counts, history.NewRecord(result.Job, p.log.Clock, p.names).Fingerprint
-		tally.Wide = result.Wide
+		tally.Wide, tally.Warns = result.Wide, result.ShutOut.Possible()
 		for _, ranking := range slices.Concat(result.Precincts...) {
 			tally.Rankings = append(tally.Rankings, ranking)
 		}
@@ -228,15 +233,25 @@ func (p *player) vote(ctx context.Context, crowd *voters.Crowd, poll *plan.Poll)
 	if err != nil || job.GetKeyed() == nil {
 		return
 	}
-	open, err := voting.New(p.voting).Open(ctx, job.GetId())
-	if err != nil {
-		if _, failed := errors.AsType[*client.FailedError](err); !failed {
-			p.log.Troublef("voters could not open poll %d: %v", poll.Index, err)
-		}
+	open := p.openToVote(ctx, voting.New(p.voting), poll.Index, job.GetId())
+	if open == nil {
 		return
 	}
 	if p.leads() {
 		p.log.Add(history.Event{Opened: &history.Opened{Poll: poll.Index, At: p.log.Now()}})
 	}
-	crowd.Vote(poll, open)
+	if p.plan.Workload.Devices != nil {
+		p.children.tell(order{Vote: &voteOrder{poll.Index, job.GetId(), p.log.Now()}})
+	} else {
+		crowd.Vote(poll, open, p.log.Now())
+	}
+}
+
+// openToVote gets the key with which the lab makes a poll's ballots. It returns nil if it cannot.
+func (s *session) openToVote(ctx context.Context, c *voting.Client, index int, job uint64) *voting.Poll {
+	open, err := c.Open(ctx, job)
+	if _, failed := errors.AsType[*client.FailedError](err); err != nil && !failed {
+		s.log.Troublef("voters could not open poll %d: %v", index, err)
+	}
+	return open
 }

@@ -38,14 +38,17 @@ type session struct {
 	local []*devnet.Node
 	// listenAnywhere is for machines that may not own the address they are known by.
 	listenAnywhere bool
-	// nodeCores, if set, are the only cores that the nodes may use.
-	nodeCores []int
+	// nodeCores, if set, are the only cores that the nodes may use. The gateways may have others.
+	nodeCores, gatewayCores []int
 	// nodeNiceness, if set, has the nodes give way to the lab.
 	nodeNiceness int
 
 	registrar  ed25519.PrivateKey
 	requesters []ed25519.PrivateKey // one for each poll, so that each fee can be seen to move
 	names      history.Names
+
+	// children play the voters who have devices.
+	children children
 
 	relay *relay.Relay
 	// direct reaches the replicas whatever is cut, and ledger as any client would.
@@ -74,8 +77,8 @@ func (s *session) open(dir string, address func(*devnet.Node) (string, error)) (
 	s.network, err = devnet.New(devnet.Config{
 		Binary: s.Binary, Dir: dir, Retention: s.Retention, Address: address, Flags: s.flags,
 		Profile: w.Profile, Ledgers: w.Network.Ledgers, Gateways: w.Network.Gateways, Stakes: s.plan.Stakes(),
-		Shards: w.Network.Shards, Niceness: s.nodeNiceness,
-		Cores: s.nodeCores, Priced: true, FoundFlags: append(s.priceFlags(), "--signers", strconv.Itoa(w.Network.Quorum())),
+		Shards: w.Network.Shards, Niceness: s.nodeNiceness, HTTPS: w.Devices != nil,
+		Cores: s.nodeCores, GatewayCores: s.gatewayCores, Priced: true, FoundFlags: append(s.priceFlags(), "--signers", strconv.Itoa(w.Network.Quorum())),
 	})
 	if err != nil {
 		return err
@@ -228,6 +231,7 @@ func (s *session) close() (err error) {
 	if s.log != nil {
 		err = s.log.Flush()
 	}
+	s.children.close()
 	// The run is over, so there is no use in a graceful stop.
 	forEach(s.local, 64, (*devnet.Node).Kill)
 	if s.direct != nil {

@@ -57,7 +57,7 @@ func (p *process) reportCrash() {
 
 func newSite(s *session) *site {
 	site := &site{session: s}
-	site.meter.NodeCores = s.nodeCores
+	site.meter.NodeCores, site.meter.GatewayCores = s.nodeCores, s.gatewayCores
 	local := map[*devnet.Node]*process{}
 	for _, node := range s.local {
 		metered := &usage.Process{Name: node.Name, Kind: string(node.Kind), DataDir: node.DataDir, BoxDir: s.boxDir(node), Pid: node.Pid, PastCPU: node.PastCPU}
@@ -65,14 +65,14 @@ func newSite(s *session) *site {
 		site.meter.Add(metered)
 		site.watched = append(site.watched, local[node])
 	}
-	pids := []int{os.Getpid()}
+	pids := append([]int{os.Getpid()}, s.children.pids()...)
 	if s.relay != nil {
 		pids = slices.Concat(pids, s.relay.Pids())
 	}
 	for i, pid := range pids {
 		name := s.log.Part
 		if i > 0 {
-			name += fmt.Sprintf(" relay-%d", i)
+			name += fmt.Sprintf(" child-%d", i)
 		}
 		site.meter.Add(&usage.Process{Name: name, Kind: history.Client, Pid: func() int { return pid }})
 	}

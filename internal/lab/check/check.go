@@ -81,9 +81,11 @@ type Poll struct {
 	// Acknowledged holds the last ballot that got a receipt, by serial.
 	Acknowledged map[int]history.Cast
 	ReceiptWaits []Wait
-	// Lost counts the valid ballots that were first sent before the close and never
+	// Lost counts the valid ballots whose voters began before the close and were never
 	// counted, and LostOwed those of them that were owed a receipt.
 	Lost, LostOwed int
+	// EarliestLost is how long before the close the first of them began.
+	EarliestLost float64
 	// Excused is set if the poll failed, or never began, and was right to.
 	Excused bool
 	// Spared is set if the run audited only a sample of its polls, and not this one.
@@ -103,6 +105,12 @@ type Wait struct{ Due, Seconds float64 }
 
 // Complete reports whether the poll has a result.
 func (p *Poll) Complete() bool { return p.Record != nil && p.Record.Stage == history.Complete }
+
+// FirstReceipt returns when a voter had the receipt of their first ballot.
+func (p *Poll) FirstReceipt(serial int) (at float64, ok bool) {
+	cast, ok := p.receiptFor(turn{serial: serial})
+	return cast.Answered, ok
+}
 
 type judge struct {
 	Judgement
@@ -133,6 +141,7 @@ func History(h *history.History) *Judgement {
 			j.result(p)
 			j.secrecy(p)
 			j.seal(p)
+			j.silentLoss(p)
 			j.outcome(p)
 			j.payment(p)
 			j.audit(p)

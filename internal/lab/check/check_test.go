@@ -256,6 +256,7 @@ var rightHistories = []planted{
 	{name: "ballots turned away by a committee without a threshold", world: func(w *world) {
 		w.strike(workload.Pause, operators(1, 5), 30, 40)
 		w.turnAway(func(first history.Cast) bool { return first.Sent > 30 })
+		w.warnIfStruck()
 	}},
 	{name: "ballots out of reach with three disks lost and a member dead", world: func(w *world) {
 		w.strike(workload.Kill, operators(10, 10), 10, 500)

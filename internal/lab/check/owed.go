@@ -29,17 +29,19 @@ func (j *judge) owedReceipts(p *Poll) {
 		if cast.Kind != plan.Valid && cast.Kind != plan.Change {
 			continue
 		}
+		due := max(cast.Scheduled, cast.Woke)
 		if counted, ok := p.receiptFor(turnOf(cast)); ok {
-			p.ReceiptWaits = append(p.ReceiptWaits, Wait{cast.Scheduled, max(0, counted.Answered-cast.Scheduled)})
+			p.ReceiptWaits = append(p.ReceiptWaits, Wait{due, max(0, counted.Answered-due)})
 			continue
 		}
-		if cast.Scheduled < p.Closes-lostAfter {
-			p.ReceiptWaits = append(p.ReceiptWaits, Wait{cast.Scheduled, LostWait})
+		if due < p.Closes-lostAfter {
+			p.ReceiptWaits = append(p.ReceiptWaits, Wait{due, LostWait})
 		}
-		if cast.Sent < p.Closes {
+		if cast.Start() < p.Closes {
 			p.Lost++
+			p.EarliestLost = max(p.EarliestLost, p.Closes-cast.Start())
 		}
-		if j.cameInTime(p, cast) && j.hadItsChance(p, cast, works) {
+		if j.cameInTime(p, cast) && (cast.Woke == 0 || p.wokeInTime(cast)) && j.hadItsChance(p, cast, works) {
 			p.LostOwed++
 			what := "valid ballots that were owed a receipt and never acknowledged"
 			if cast.Left > p.Closes-j.plan.Workload.Network.RoundTripMs/2000 {

@@ -37,7 +37,7 @@ func (j *judge) traffic() {
 		for _, cast := range p.Casts {
 			if cast.Scheduled <= p.Closes-owedAfter {
 				owed[cast.Kind]++
-				if cast.Sent-cast.Scheduled > owedAfter {
+				if cast.Start()-cast.Scheduled > owedAfter {
 					tardy[cast.Kind]++
 				}
 			}

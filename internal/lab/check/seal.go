@@ -116,7 +116,7 @@ func (j *judge) seal(p *Poll) {
 		}
 	case *r.Sealed < p.Closes-tolerance:
 		j.violateIn(p, Timeliness, "was sealed at %.3f s, before its closing time of %.3f s", *r.Sealed, p.Closes)
-	case r.Warns() && !j.faultedBeforeSeal(p) && !j.overloaded(p):
+	case r.Warns() && !j.faultedBeforeSeal(p) && !j.overloaded(p) && !j.keptWaiting(p) && !p.hadSleepers():
 		j.violateIn(p, Receipts, "was cut short, with no fault and no overload; its seal names %+v", r.Warnings)
 	}
 }

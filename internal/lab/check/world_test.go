@@ -131,7 +131,15 @@ func (w *world) lose(sent float64, inLineAt ...string) *history.Cast {
 	for _, gateway := range inLineAt {
 		cast.Try(gateway, sent).InLine, cast.Refusal = new(sent+0.01), notCounted
 	}
+	if sent <= closes-W {
+		w.warnIfStruck()
+	}
 	return cast
+}
+
+// warnIfStruck has the seal warn, if a fault was planted. Without that, to lose an early voter is a violation of its own.
+func (w *world) warnIfStruck() {
+	w.record.CutShort = w.record.CutShort || len(w.faults) > 1
 }
 
 // flood sends so much garbage at a time. Only its number matters, so it is not in the plan.

@@ -7,6 +7,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -127,6 +128,8 @@ type Tally struct {
 	Counts []uint64 `json:"counts,omitempty"`
 	// Wide says that the poll decrypts too many slots for its record to hold the counts.
 	Wide bool `json:"wide,omitempty"`
+	// Warns says that the result tells its readers that voters may have been shut out.
+	Warns bool `json:"warns,omitempty"`
 	// Rankings are those that a transferable vote opened, each its options from the best.
 	Rankings [][]int `json:"rankings,omitempty"`
 	// Fingerprint is that of the record as the log proves it.
@@ -148,6 +151,11 @@ type Cast struct {
 	Scheduled float64 `json:"scheduled"`
 	Sent      float64 `json:"sent"`
 	Answered  float64 `json:"answered"`
+	// Began is when a voter with a device of their own began to open the poll. Sent is then when they had.
+	Began float64 `json:"began,omitempty"`
+	// Slept and Woke are set if the voter's tab slept before it had an answer.
+	Slept float64 `json:"slept,omitempty"`
+	Woke  float64 `json:"woke,omitempty"`
 	// Left is when its first request had been written to a connection, if that is known. It excuses nothing.
 	Left float64 `json:"left,omitempty"`
 	// Size is in bytes.
@@ -161,6 +169,9 @@ type Cast struct {
 	Refusal string `json:"refusal,omitempty"`
 	Error   string `json:"error,omitempty"`
 }
+
+// Start returns when the voter first asked the network for anything.
+func (c *Cast) Start() float64 { return cmp.Or(c.Began, c.Sent) }
 
 // Try is all that passed between a voter and one gateway.
 type Try struct {
@@ -284,7 +295,9 @@ type Sample struct {
 	CPU map[string]float64 `json:"cpu"`
 	RSS map[string]uint64  `json:"rss"`
 	// Busy is the share of the nodes' cores that was in use, by anyone, since the last sample.
-	Busy float64 `json:"busy,omitempty"`
+	// If the gateways have their own, it is that of the busier set. LabBusy is that of the lab's, if it has its own.
+	Busy    float64 `json:"busy,omitempty"`
+	LabBusy float64 `json:"lab_busy,omitempty"`
 }
 
 // Usage is what one part's processes used while polls were under way.

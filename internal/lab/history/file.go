@@ -42,6 +42,24 @@ func (l *Log) Add(event Event) {
 	l.buffer.Write(append(line, '\n')) // the buffer remembers an error
 }
 
+// Merge adds the events of another process's log as they come, but for its first line.
+func (l *Log) Merge(r io.Reader) error {
+	lines := bufio.NewReader(r)
+	_, err := lines.ReadBytes('\n')
+	for err == nil {
+		var line []byte
+		if line, err = lines.ReadBytes('\n'); err == nil {
+			l.mu.Lock()
+			l.buffer.Write(line)
+			l.mu.Unlock()
+		}
+	}
+	if err == io.EOF {
+		return nil
+	}
+	return err
+}
+
 // Troublef records something that spoils the run.
 func (l *Log) Troublef(format string, args ...any) {
 	l.Add(Event{Trouble: &Trouble{At: l.Now(), What: fmt.Sprintf(format, args...)}})

@@ -31,6 +31,8 @@ type Poll struct {
 	// FirstCloses is the close that is requested, and Closes the one that any moves leave.
 	FirstCloses, Closes float64
 	Voters              int
+	// FirstVoter is how many serials the polls before it have, which numbers voters through all of them.
+	FirstVoter int
 	// Extras counts the submissions beyond each voter's own ballot.
 	Extras struct{ Resent, Double, Invalid, Late int }
 	// changes has how often each of the voters who vote again does so.
@@ -44,9 +46,11 @@ type Poll struct {
 // New makes the plan of a checked workload.
 func New(w *workload.Workload) *Plan {
 	p := &Plan{Workload: w}
+	voters := 0
 	for i := range w.Polls {
 		for rank := 1; rank <= w.Polls[i].Count; rank++ {
-			p.Polls = append(p.Polls, newPoll(w.Seed, len(p.Polls), &w.Polls[i], rank))
+			poll := newPoll(w, len(p.Polls), &w.Polls[i], rank)
+			p.Polls, poll.FirstVoter, voters = append(p.Polls, poll), voters, voters+poll.Serials()
 		}
 	}
 	for i := range w.Faults {
@@ -61,9 +65,10 @@ func stream(seed uint64, purpose string, numbers ...int) *rand.Rand {
 	return rand.New(rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, seed, purpose, numbers))))
 }
 
-func newPoll(seed uint64, index int, group *workload.Group, rank int) *Poll {
+func newPoll(w *workload.Workload, index int, group *workload.Group, rank int) *Poll {
+	seed := w.Seed
 	random := stream(seed, "poll", index)
-	size := float64(group.Ballots.Largest) / math.Pow(float64(rank), group.Ballots.Zipf)
+	size := float64(group.Ballots.Largest)/math.Pow(float64(rank), group.Ballots.Zipf) + group.Loaded(w.BestRate)
 	p := &Poll{Index: index, Group: group, Voters: max(group.Ballots.Smallest, int(size)), seed: seed}
 
 	p.Requested = instant(random, group.Requested[0], group.Requested[1])

@@ -20,6 +20,8 @@ const (
 type Ledger struct {
 	Growth  []Growth `json:"growth"`
 	Returns []Return `json:"returns"`
+	// KeptPerPoll is the bytes by which the fullest replica's folder had grown at the end, for each poll. It leaves out any box inside.
+	KeptPerPoll uint64 `json:"kept_per_poll"`
 }
 
 // Growth is the longest log, and the largest data folder, that a replica had had by some time.
@@ -50,6 +52,13 @@ func ledgerOf(h *history.History) (l Ledger) {
 		if (i+1)*growthSteps/len(looks) > i*growthSteps/len(looks) {
 			l.Growth = append(l.Growth, most)
 		}
+	}
+	first, last := map[string]uint64{}, map[string]uint64{}
+	for _, look := range looks {
+		first[look.Name], last[look.Name] = cmp.Or(first[look.Name], look.Kept), look.Kept
+	}
+	for name, kept := range last {
+		l.KeptPerPoll = max(l.KeptPerPoll, (kept-min(kept, first[name]))/uint64(max(1, len(h.Requests))))
 	}
 	for _, fault := range h.Faults {
 		for _, node := range h.Run.Nodes {

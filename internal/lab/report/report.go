@@ -43,6 +43,13 @@ type Report struct {
 	Gateways []*Gateway `json:"gateways"`
 	Ledger   Ledger     `json:"ledger"`
 
+	Crowd Crowd `json:"crowd"`
+	Work  Work  `json:"cpu_by_work"`
+	// LabLimits has the signs that the lab's own voters, and not the nodes, set the pace.
+	LabLimits []string `json:"lab_was_the_limit,omitempty"`
+	// OverMemory has the kinds of node of which one passed its documented memory.
+	OverMemory []string `json:"over_memory,omitempty"`
+
 	history   *history.History
 	judgement *check.Judgement
 	tallies   []Tally
@@ -56,6 +63,12 @@ type Polls struct {
 	Excused            int            `json:"excused"`
 	WaitedForThreshold int            `json:"waited_for_threshold"`
 	CutShort           int            `json:"cut_short"`
+	// WarnedInVain counts those that were cut short and lost nobody, and LostUnwarned those that were not, and lost a voter who began W early.
+	WarnedInVain int `json:"warned_in_vain"`
+	LostUnwarned int `json:"lost_unwarned"`
+	// These rates run from the first request to the last key, and from the first close to the last tally.
+	OpenedPerSecond  float64 `json:"opened_per_s"`
+	TalliedPerSecond float64 `json:"tallied_per_s"`
 }
 
 // Ballots counts submissions. Valid and Acknowledged count voters, and Refused
@@ -66,11 +79,13 @@ type Ballots struct {
 	Refused      map[string]int `json:"refused"`
 	Sent         map[string]int `json:"sent"`
 	Batches      int            `json:"batches"`
-	// Lost counts the valid ballots that were first sent before the close and never
+	// Lost counts the valid ballots whose voters began before the close and were never
 	// counted, and LostOwed those of them that were owed a receipt.
 	Lost              int `json:"lost"`
 	LostOwed          int `json:"lost_owed"`
 	CountedAfterClose int `json:"counted_after_close"`
+	// EarliestLost is the seconds before their close at which the earliest lost voter began.
+	EarliestLost float64 `json:"earliest_lost"`
 }
 
 // Faults counts the workload's strikes, and the faults that were made by other means.
@@ -124,6 +139,10 @@ func New(h *history.History) *Report {
 	r.countAudits()
 	r.Ledger = ledgerOf(h)
 	r.Resources = resourcesOf(h, r.Ballots.Acknowledged, r.Polls.Planned)
+	r.Crowd = crowdOf(j, w)
+	r.ratePolls()
+	r.divideWork()
+	r.findLimits()
 	return r
 }
 
@@ -141,10 +160,32 @@ func (r *Report) countPolls() {
 		if p.WaitedForThreshold {
 			r.Polls.WaitedForThreshold++
 		}
-		if p.Record != nil && p.Record.Warns() {
+		if p.Warns() {
 			r.Polls.CutShort++
 		}
+		if p.Warns() && p.Lost == 0 {
+			r.Polls.WarnedInVain++
+		}
+		if !p.Warns() && p.EarliestLost >= check.W {
+			r.Polls.LostUnwarned++
+		}
 	}
+}
+
+func (r *Report) ratePolls() {
+	firstRequest, firstClose := math.Inf(1), math.Inf(1)
+	var lastKey, lastTally float64
+	for _, p := range r.judgement.Polls {
+		firstRequest, firstClose = min(firstRequest, p.Requested), min(firstClose, p.Closes)
+		if p.Opened != nil {
+			lastKey = max(lastKey, p.Opened.At)
+		}
+		if p.Complete() && p.Tally != nil {
+			lastTally = max(lastTally, p.Tally.At)
+		}
+	}
+	r.Polls.OpenedPerSecond = perSecond(len(r.history.Opened), lastKey-firstRequest)
+	r.Polls.TalliedPerSecond = perSecond(r.Polls.Complete, lastTally-firstClose)
 }
 
 func (r *Report) timeKeys() {
@@ -178,9 +219,10 @@ func (r *Report) countBallots() {
 		r.Ballots.Acknowledged += len(p.Acknowledged)
 		r.Ballots.Lost += p.Lost
 		r.Ballots.LostOwed += p.LostOwed
+		r.Ballots.EarliestLost = max(r.Ballots.EarliestLost, round(p.EarliestLost))
 		for _, cast := range p.Casts {
 			r.Ballots.Sent[string(cast.Kind)]++
-			lags = append(lags, cast.Sent-cast.Scheduled)
+			lags = append(lags, cast.Start()-cast.Scheduled)
 			if cast.Refusal != "" {
 				r.Ballots.Refused[cast.Refusal]++
 			}

@@ -17,8 +17,13 @@ func (r *Report) WriteSummary(w io.Writer) error {
 	fmt.Fprintf(table, "\n%s, seed %d, %s profile, on %d cores, of which the host took %.1f%%\n\n", r.Name, r.Seed, r.Profile, r.Cores, 100*r.Steal)
 	r.writeCounts(table)
 	r.writeWaits(table)
+	r.Crowd.write(table)
+	if r.history.Run.Workload.Devices != nil {
+		r.Crowd.writeWindows(table)
+	}
 	r.writeGateways(table)
 	r.writeResources(table)
+	r.Work.write(table)
 	r.writeVerdict(table)
 	return table.Flush()
 }
@@ -26,10 +31,12 @@ func (r *Report) WriteSummary(w io.Writer) error {
 func (r *Report) writeCounts(w io.Writer) {
 	fmt.Fprintf(w, "polls\t%d of %d complete; failed: %s; %d excused; %d waited for a threshold; %d cut short\n",
 		r.Polls.Complete, r.Polls.Planned, tallied(r.Polls.Failed), r.Polls.Excused, r.Polls.WaitedForThreshold, r.Polls.CutShort)
+	fmt.Fprintf(w, "\t%d warned and lost nobody; %d lost a timely voter and did not warn\n", r.Polls.WarnedInVain, r.Polls.LostUnwarned)
+	fmt.Fprintf(w, "\t%.1f opened and %.1f tallied a second; a replica keeps %s for each\n", r.Polls.OpenedPerSecond, r.Polls.TalliedPerSecond, size(r.Ledger.KeptPerPoll))
 	fmt.Fprintf(w, "ballots\t%d of %d acknowledged, in %d batches; refused: %s\n",
 		r.Ballots.Acknowledged, r.Ballots.Valid, r.Ballots.Batches, tallied(r.Ballots.Refused))
-	fmt.Fprintf(w, "\t%d lost, of which %d were owed; %d counted after the close; %s each\n",
-		r.Ballots.Lost, r.Ballots.LostOwed, r.Ballots.CountedAfterClose, size(uint64(r.Bytes.Ballot)))
+	fmt.Fprintf(w, "\t%d lost, of which %d were owed, and the earliest began %.1f s early; %d counted after the close; %s each\n",
+		r.Ballots.Lost, r.Ballots.LostOwed, r.Ballots.EarliestLost, r.Ballots.CountedAfterClose, size(uint64(r.Bytes.Ballot)))
 	fmt.Fprintf(w, "faults\t%d of %d landed; %d more were not in the workload\n", r.Faults.Landed, r.Faults.Planned, r.Faults.Other)
 	for _, missed := range r.Faults.Missed[:min(len(r.Faults.Missed), worstShown)] {
 		fmt.Fprintf(w, "\tmissed %s\n", missed)
@@ -61,6 +68,10 @@ func (r *Report) writeWaits(w io.Writer) {
 	row(fmt.Sprintf("  the busiest operator's %d polls", r.BusiestOperatorCommittees), r.BusiestOpenWait)
 	row("receipt wait", r.ReceiptWait)
 	row("  the lab's own lag", r.SendLag)
+	if r.history.Run.Workload.Devices != nil {
+		row("  to open the poll", r.Crowd.LookUpWait)
+	}
+	row("  outside the largest poll", r.Crowd.OthersWait)
 
 	fmt.Fprintln(w, "\nworst polls\twait\tseal\ttotal\tshare\tthreshold\tpublish\tcheck\tmembers under faults")
 	for _, t := range r.WorstPolls {
@@ -88,6 +99,12 @@ func (r *Report) writeResources(w io.Writer) {
 func (r *Report) writeVerdict(w io.Writer) {
 	if r.BusyHost {
 		fmt.Fprintln(w, "\nThe host was busy, so this run says nothing of speed, deadlines or lost voters. Wrong answers still count.")
+	}
+	for _, sign := range r.LabLimits {
+		fmt.Fprintf(w, "\nThe lab was a limit, so its rates and waits understate the network: %s.\n", sign)
+	}
+	for _, kind := range r.OverMemory {
+		fmt.Fprintf(w, "\nA %s passed its documented memory.\n", kind)
 	}
 	if r.OK {
 		fmt.Fprintln(w, "\nPASS: the history breaks no promise and no rule.")

@@ -4,6 +4,7 @@ package usage
 import (
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -36,15 +37,15 @@ func (p *Process) cpu() time.Duration {
 
 // Meter is safe for concurrent use.
 type Meter struct {
-	// NodeCores are the cores that the nodes run on, if not this process's own.
-	NodeCores []int
+	// NodeCores are the cores that the nodes run on, if not this process's own. The gateways may have others.
+	NodeCores, GatewayCores []int
 
 	mu         sync.Mutex
 	processes  []*Process
 	started    time.Time
 	sentBefore uint64
-	// These are of all the cores that we use, at the start; and of the nodes', at the last sample.
-	ticksBefore, ticksSampled ticks
+	// These are of all the cores that we use, at the start; and of each set, at the last sample.
+	ticksBefore, nodeTicks, gatewayTicks, labTicks ticks
 }
 
 // Add has a process measured. Call it before Start.
@@ -55,7 +56,8 @@ func (m *Meter) Start() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.started, m.sentBefore = time.Now(), bytesSent()
-	m.ticksBefore, m.ticksSampled = ticksOf(m.allCores()), ticksOf(m.nodeCores())
+	m.ticksBefore = ticksOf(m.allCores())
+	m.sampleCores()
 	for _, p := range m.processes {
 		p.cpuBefore, p.before = p.cpu(), trafficOf(p.Pid())
 	}
@@ -85,13 +87,25 @@ func (m *Meter) Sample() history.Sample {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	now := ticksOf(m.nodeCores())
-	sample.Busy, _ = now.since(m.ticksSampled)
-	m.ticksSampled = now
+	sample.Busy, sample.LabBusy = m.sampleCores()
 	return sample
 }
 
-func (m *Meter) allCores() []int { return append(ownCores(), m.NodeCores...) }
+// sampleCores returns how busy the nodes' cores and the lab's have been since it was last called.
+func (m *Meter) sampleCores() (nodes, lab float64) {
+	busy := func(last *ticks, cores []int) float64 {
+		before := *last
+		*last = ticksOf(cores)
+		share, _ := last.since(before)
+		return share
+	}
+	if m.NodeCores != nil {
+		lab = busy(&m.labTicks, ownCores())
+	}
+	return max(busy(&m.nodeTicks, m.nodeCores()), busy(&m.gatewayTicks, m.GatewayCores)), lab
+}
+
+func (m *Meter) allCores() []int { return slices.Concat(ownCores(), m.NodeCores, m.GatewayCores) }
 
 func (m *Meter) nodeCores() []int {
 	if m.NodeCores == nil {

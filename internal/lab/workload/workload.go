@@ -21,6 +21,16 @@ type Workload struct {
 	Network Network `json:"network"`
 	Polls   []Group `json:"polls"`
 	Faults  []Fault `json:"faults,omitempty"`
+	// Devices, if set, gives each voter a client and TLS connections of their own, and has them open the poll before they vote.
+	Devices *Devices `json:"devices,omitempty"`
+	// BestRate is the receipts a second that this network gave on a ramp. Groups that have a Load are sized by it.
+	BestRate float64 `json:"best_rate,omitempty"`
+}
+
+// Devices says how voters connect.
+type Devices struct {
+	// Addresses is how many they share, as behind carriers. With none, each has their own.
+	Addresses int `json:"addresses,omitempty"`
 }
 
 // Network says which nodes run.
@@ -35,6 +45,8 @@ type Network struct {
 	Signers int `json:"signers,omitempty"`
 	// NodeCores, if set, is how many cores all the nodes share. The lab keeps off those.
 	NodeCores int `json:"node_cores,omitempty"`
+	// GatewayCores, if set, is how many more the gateways have to themselves.
+	GatewayCores int `json:"gateway_cores,omitempty"`
 	// Shards is how many have each box as a process. With none, one is inside the replicas.
 	Shards int `json:"shards,omitempty"`
 }
@@ -71,6 +83,26 @@ type Group struct {
 
 	Changes Changes `json:"changes,omitzero"`
 	Moves   []Move  `json:"moves,omitempty"`
+
+	// Comes, if set, is when the voters do, in place of the whole voting time.
+	Comes Range `json:"comes,omitempty"`
+	// Load takes the place of Ballots: over that time, each poll's voters come at so many times the best rate.
+	Load   float64 `json:"load,omitempty"`
+	Asleep Asleep  `json:"asleep,omitzero"`
+}
+
+// Asleep has a Share of the voters' tabs sleep For some seconds, if they still have no answer soon after they send.
+type Asleep struct {
+	Share float64 `json:"share"`
+	For   Range   `json:"for"`
+}
+
+// Loaded returns how many voters the group's Load gives each of its polls.
+func (g *Group) Loaded(bestRate float64) float64 {
+	if len(g.Comes) != 2 {
+		return 0
+	}
+	return g.Load * bestRate * (g.Comes[1] - g.Comes[0])
 }
 
 // Changes has a Share of the voters vote again, from once to Allowed times.
@@ -180,6 +212,7 @@ const (
 	Opening Arrival = "opening" // half in the first tenth
 	Surge   Arrival = "surge"   // half in the last tenth
 	Spike   Arrival = "spike"   // nine tenths in one minute
+	Ramp    Arrival = "ramp"    // from nothing to twice the mean
 )
 
 // Misbehaving gives the extra submissions, as shares of a poll's voters.
