@@ -11,6 +11,6 @@ To keep only the lock's slice would take less room. But the organiser would then
 
 **Cost.** A poll that is never released keeps its dealings on every replica for good, and has paid only for the retention.
 
-**Open.** An independent test of upgrades showed that version 3.1 still drops them if the retention ends before edition 4 begins. Replicas of 3.0 may share that state, so edition 3 cannot keep them. Nor can edition 4 take them back, since every copy may have been swept. Nothing was built.
+**A limit of edition 3.** An independent test of upgrades showed that version 3.1 still drops them if the retention ends before edition 4 begins. Replicas of 3.0 may share that state, so edition 3 cannot keep them. Nor can edition 4 take them back, since every copy may have been swept. Nothing was built: it is the retention that version 3.0 documented, and the runbook's steps for an upgrade from it say so.
 
-**Test.** `TestAReleaseOutlivesTheRetentionAndCanFollowIt`, in `internal/net/client`. `TestBugALockedResultExpiresBeforeEdition4` fails, as expected.
+**Test.** `TestAReleaseOutlivesTheRetentionAndCanFollowIt`, in `internal/net/client`. `TestALockedResultWhoseRetentionEndedInEdition3StaysGone` has the limit.

@@ -13,7 +13,7 @@ import (
 )
 
 // SignedSettings returns settings that Q replicas have signed as being in force, in answer
-// to a challenge, with their signatures. Replicas of version 2.0 give none.
+// to a challenge, with their signatures.
 // It lists only the dropped gateways that all the signers do.
 func (c *Client) SignedSettings(ctx context.Context, network *evidence.Network, challenge []byte) (*api.GetSettingsResponse, error) {
 	type signed struct {

@@ -82,9 +82,9 @@ func (u *upgrader) run(ctx context.Context) {
 			u.waitLogs.Do(func() { u.log.Info("waiting for this keeper's ballot boxes to be upgraded", "edition", inForce+1) })
 			return
 		}
-		// Edition 3 may follow either of those before it, and a leader of version 2 would never propose it.
+		// Edition 3 may follow either of those before it.
 		command := u.report(max(inForce+1, rules.ThirdEdition))
-		if command != nil && (u.leads() || command.Number == rules.ThirdEdition) {
+		if command != nil && u.leads() {
 			u.proposeAwaited(ctx, &rulespb.Command{Kind: &rulespb.Command_Edition{Edition: command}}) // or at the next telling
 		}
 	})
@@ -130,7 +130,7 @@ func (n *node) askBoxesEdition(ctx context.Context, number uint32) (anyOld, anyS
 		}
 		if own, err := shard.Status(ctx, uint32(n.replica.Status().Self+1)); err != nil {
 			silent.Store(true)
-		} else if max(own.LatestEdition, rules.ThirdEdition) < number {
+		} else if own.LatestEdition < number {
 			old.Store(true)
 		}
 	})

@@ -21,7 +21,7 @@ func (n *node) awaited() error {
 		return n.outsideEra()
 	}
 	if n.state.Summary().Edition < rules.ThirdEdition {
-		return fmt.Errorf("it is waiting for %d replicas to be upgraded to version 3", n.genesis.Signers)
+		return fmt.Errorf("it is waiting for %d replicas to be upgraded", n.genesis.Signers)
 	}
 	return nil
 }

@@ -129,28 +129,8 @@ func (m miser) RoundTrip(r *http.Request) (*http.Response, error) {
 	return response, nil
 }
 
-// versionTwo makes peers serve as that version does, which always sends the whole of the state.
-type versionTwo struct{ http.RoundTripper }
-
-func (v versionTwo) RoundTrip(r *http.Request) (*http.Response, error) {
-	if strings.HasSuffix(r.URL.Path, "/snapshot") {
-		r = r.Clone(r.Context())
-		r.URL.RawQuery = "from=" + r.URL.Query().Get("from")
-		r.URL.Path = strings.Replace(r.URL.Path, "/rest-of/", "/unknown/", 1)
-	}
-	return v.RoundTripper.RoundTrip(r)
-}
-
 // History once came in one piece or not at all, and all of it even to a replica that had most.
 func TestAReplicaFetchesOnlyTheHistoryThatItLacks(t *testing.T) {
-	fetchOnlyWhatIsLacking(t, func(peers http.RoundTripper) http.RoundTripper { return peers })
-}
-
-func TestHistoryResumesFromPeersOfVersionTwo(t *testing.T) {
-	fetchOnlyWhatIsLacking(t, func(peers http.RoundTripper) http.RoundTripper { return versionTwo{peers} })
-}
-
-func fetchOnlyWhatIsLacking(t *testing.T, serve func(peers http.RoundTripper) http.RoundTripper) {
 	t.Parallel()
 	c := newCluster(t, 3, nil)
 	holes, asked := make([]*peephole, 3), make(chan string, 1000)
@@ -163,7 +143,7 @@ func fetchOnlyWhatIsLacking(t *testing.T, serve func(peers http.RoundTripper) ht
 			cfg.LogAge = 200 * time.Millisecond
 			cfg.NewClient = func(peer ed25519.PublicKey) *http.Client {
 				client := dial(peer)
-				client.Transport = miser{serve(client.Transport), asked}
+				client.Transport = miser{client.Transport, asked}
 				return client
 			}
 		}

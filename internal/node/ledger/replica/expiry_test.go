@@ -2,11 +2,8 @@ package replica
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"encoding/binary"
 	"io"
-	"net/http"
-	"strings"
 	"testing"
 	"time"
 )
@@ -139,29 +136,5 @@ func TestABlobKeepsItsDateWhenItsSegmentIsFreed(t *testing.T) {
 	})
 	if got := c.listedDate(2, hashes[1]); got != want {
 		t.Errorf("the blob is dated %d, want %d", got, want)
-	}
-}
-
-// withoutDatedLists makes peers seem to be of version 2, which has no such request.
-type withoutDatedLists struct{ *http.Transport }
-
-func (w withoutDatedLists) RoundTrip(r *http.Request) (*http.Response, error) {
-	r = r.Clone(r.Context())
-	r.URL.Path = strings.Replace(r.URL.Path, "dated-blobs", "unknown", 1)
-	return w.Transport.RoundTrip(r)
-}
-
-func TestAGateCopiesBlobsFromPeersThatListNoDates(t *testing.T) {
-	t.Parallel()
-	c, data := newCluster(t, 3), randomBytes(1000)
-	c.stop(2)
-	hash, dial := c.put(0, data), c.configs[2].NewClient
-	c.configs[2].NewClient = func(peer ed25519.PublicKey) *http.Client {
-		return &http.Client{Transport: withoutDatedLists{dial(peer).Transport.(*http.Transport)}}
-	}
-	c.start(2)
-	c.check()
-	if !c.processes[2].has(hash, data) {
-		t.Error("the blob was not copied")
 	}
 }

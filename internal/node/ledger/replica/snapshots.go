@@ -243,15 +243,12 @@ func (r *Replica) receiveSnapshot(fetch core.SnapshotFetch, staged *pebble.DB) (
 	return file, incoming, err
 }
 
-// askForSnapshot returns the part that the reply leaves out. To ask for less than the whole has
-// a name of its own, which an earlier version refuses: it would ignore a mere parameter.
+// askForSnapshot returns the part that the reply leaves out.
 func (r *Replica) askForSnapshot(member int, from uint64) (*peer.Body, snapshot.Part, error) {
 	whole := fmt.Sprint("snapshot?from=", from)
 	if has := r.shelf.Part(); has.Size > 0 {
 		body, err := r.network.Do(r.ctx, member, "GET", fmt.Sprintf("rest-of/%s&has=%d&of=%x", whole, has.Size, has.Digest), nil)
-		if err == nil {
-			return body, has, nil
-		}
+		return body, has, err
 	}
 	body, err := r.network.Do(r.ctx, member, "GET", whole, nil)
 	return body, snapshot.Part{}, err

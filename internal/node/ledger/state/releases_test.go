@@ -6,7 +6,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/authority"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
@@ -68,23 +67,24 @@ func playLocked(t testing.TB) *script {
 	return s
 }
 
-func releaseAfterAnUpgrade(t *testing.T, upgradesAfter time.Duration) {
+// lockedBeforeAnUpgrade ends a locked poll in edition 3, begins edition 4 some time later, and lets the retention pass.
+func lockedBeforeAnUpgrade(t *testing.T, upgradesAfter time.Duration) (*script, uint64) {
 	s := newBoxedScript(t, rules.ThirdEdition)
 	id := s.openLocked()
 	s.complete(id)
 	s.pass(upgradesAfter)
 	s.accept(s.edition(rules.FourthEdition, rules.FourthEdition, 1, 2, 3, 4))
 	s.pass(s.genesis.Retention())
-	s.accept(s.unlock(id, "true", 1, 2, 3))
+	return s, id
 }
 
 func TestALockedResultOfEdition3OutlivesItsRetentionInEdition4(t *testing.T) {
-	releaseAfterAnUpgrade(t, time.Second)
+	s, id := lockedBeforeAnUpgrade(t, time.Second)
+	s.accept(s.unlock(id, "true", 1, 2, 3))
 }
 
-func TestBugALockedResultExpiresBeforeEdition4(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	releaseAfterAnUpgrade(t, 31*24*time.Hour)
+// That is edition 3's rule, by which old entries replay. The runbook says to release such a result before an upgrade.
+func TestALockedResultWhoseRetentionEndedInEdition3StaysGone(t *testing.T) {
+	s, id := lockedBeforeAnUpgrade(t, 31*24*time.Hour)
+	s.refuse("its release", s.unlock(id, "true", 1, 2, 3), api.Reason_REASON_TOO_LATE)
 }

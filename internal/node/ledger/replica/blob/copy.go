@@ -65,27 +65,23 @@ func (c *copying) syncDates() {
 }
 
 func (c *copying) copyFrom(ctx context.Context, member int) error {
-	err := c.copyListed(ctx, member, datedList)
-	if errors.Is(err, peer.ErrNotFound) {
-		err = c.copyListed(ctx, member, bareList)
-	}
-	if err != nil {
+	if err := c.copyListed(ctx, member); err != nil {
 		return &core.BlobsError{Member: member, Err: err}
 	}
 	return nil
 }
 
-func (c *copying) copyListed(ctx context.Context, member int, form listForm) error {
+func (c *copying) copyListed(ctx context.Context, member int) error {
 	fetches, ctx := errgroup.WithContext(ctx)
 	fetches.SetLimit(copiesInFlight)
-	body, err := c.cfg.Network.Do(ctx, member, "GET", form.name, nil)
+	body, err := c.cfg.Network.Do(ctx, member, "GET", listName, nil)
 	if err != nil {
 		return err
 	}
 	defer body.Close()
 	list := bufio.NewReader(body)
 	for {
-		blob, err := form.read(list, c.latest)
+		blob, err := readListed(list, c.latest)
 		if err == io.EOF {
 			return fetches.Wait()
 		} else if err != nil {

@@ -17,24 +17,18 @@ type listed struct {
 
 const listedSize = len(Hash{}) + 8
 
-// A listForm is a request for a list, and how many bytes each blob has in the answer.
-type listForm struct {
-	name string
-	size int
-}
+// listName is that of the request for a list.
+const listName = "dated-blobs"
 
-// Replicas of version 2 know only the list with no dates. One that is upgraded late must not keep Q others at their gates.
-var datedList, bareList = listForm{"dated-blobs", listedSize}, listForm{"blobs", len(Hash{})}
-
-func (f listForm) write(w io.Writer, blob listed) error {
-	_, err := w.Write(binary.BigEndian.AppendUint64(blob.hash[:], uint64(blob.namedByMs))[:f.size])
+func (blob listed) write(w io.Writer) error {
+	_, err := w.Write(binary.BigEndian.AppendUint64(blob.hash[:], uint64(blob.namedByMs)))
 	return err
 }
 
-// read returns io.EOF only between blobs. It takes no date after latest, or a liar could have a blob kept for good.
-func (f listForm) read(r io.Reader, latest time.Time) (listed, error) {
+// readListed returns io.EOF only between blobs. It takes no date after latest, or a liar could have a blob kept for good.
+func readListed(r io.Reader, latest time.Time) (listed, error) {
 	var record [listedSize]byte
-	_, err := io.ReadFull(r, record[:f.size])
+	_, err := io.ReadFull(r, record[:])
 	blob := listed{Hash(record[:]), int64(binary.BigEndian.Uint64(record[len(Hash{}):]))}
 	if blob.namedByMs < 0 || blob.namedByMs > latest.UnixMilli() {
 		blob.namedByMs = undated
@@ -44,7 +38,7 @@ func (f listForm) read(r io.Reader, latest time.Time) (listed, error) {
 
 // serveList sends every blob that the state keeps or that an entry may yet name. The rest only await the
 // next sweep. The asker may have swept those already, and would stay at its gate to copy them back.
-func (s *Store) serveList(w http.ResponseWriter, r *http.Request, form listForm) {
+func (s *Store) serveList(w http.ResponseWriter, r *http.Request) {
 	if err := await(r.Context(), s.files.flush()); err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
@@ -56,7 +50,7 @@ func (s *Store) serveList(w http.ResponseWriter, r *http.Request, form listForm)
 		if !s.files.present(at) || (expired(at.namedByMs, applied) && !keeps(hash)) {
 			continue
 		}
-		if form.write(w, listed{hash, at.namedByMs}) != nil {
+		if (listed{hash, at.namedByMs}).write(w) != nil {
 			return
 		}
 	}

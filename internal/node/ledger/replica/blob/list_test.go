@@ -11,18 +11,16 @@ import (
 func FuzzReadList(f *testing.F) {
 	for _, date := range []int64{undated, -1, 1000, 1001} {
 		var list bytes.Buffer
-		datedList.write(&list, listed{Hash{1}, date})
+		listed{Hash{1}, date}.write(&list)
 		f.Add(list.Bytes())
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, form := range []listForm{datedList, bareList} {
-			blob, err := form.read(bytes.NewReader(data), time.UnixMilli(1000))
-			if (err == nil) != (len(data) >= form.size) || (err == io.EOF) != (len(data) == 0) {
-				t.Fatalf("%d bytes of %s: %v", len(data), form.name, err)
-			}
-			if blob.namedByMs < 0 || blob.namedByMs > 1000 || (form == bareList && blob.namedByMs != undated) {
-				t.Fatalf("%s gave the date %d", form.name, blob.namedByMs)
-			}
+		blob, err := readListed(bytes.NewReader(data), time.UnixMilli(1000))
+		if (err == nil) != (len(data) >= listedSize) || (err == io.EOF) != (len(data) == 0) {
+			t.Fatalf("%d bytes: %v", len(data), err)
+		}
+		if blob.namedByMs < 0 || blob.namedByMs > 1000 {
+			t.Fatalf("it gave the date %d", blob.namedByMs)
 		}
 	})
 }
