@@ -26,7 +26,7 @@ const (
 	Ranking               // an order, counted by Schulze's method
 	Borda                 // an order, counted by points
 	STV                   // Min to Max of the options in order, counted by transferable vote; as many as the voter likes if Max is zero
-	Motion                // for, against or abstain, which are its options unless it names its own three
+	Motion                // for, against or abstain
 )
 
 // A Question of the kind Scale or Number may have no options, and is then answered with one value.
@@ -35,6 +35,8 @@ type Question struct {
 	Kind              Kind
 	Options           []string
 	Min, Max          uint32
+	// For, Against and Abstain are a Motion's own wording, in place of Options. It may list those only as "Yes", "No" and "Abstain".
+	For, Against, Abstain string
 	// Labels name a Scale's steps, from Min to Max.
 	Labels []string
 	// Optional lets a Scale or a Number be given [NoAnswer], and a Pick nothing.
@@ -166,6 +168,11 @@ func msOf(t time.Time) int64 {
 // check refuses a poll that could give votes away, or only fail. The ledger would take it, and keep the charge.
 // It also names the details in the spec, since they are part of the price.
 func (n *Network) check(poll Poll, spec *api.JobSpec) error {
+	for i, q := range poll.Questions {
+		if _, err := q.options(); err != nil {
+			return api.Refuse(api.Reason_REASON_MALFORMED, "question %d %v", i+1, err)
+		}
+	}
 	if _, err := organising.Describe(spec, poll.details()); err != nil {
 		return err
 	}

@@ -2,8 +2,10 @@ package client
 
 import (
 	"cmp"
+	"errors"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
 )
 
@@ -23,13 +25,23 @@ type Category struct {
 // A Majority is the least part of the votes for and against that carries a Motion. The zero Majority is over half.
 type Majority struct{ Numerator, Denominator uint32 }
 
+// options has a Motion's in the order in which they count.
+func (q Question) options() ([]string, error) {
+	worded := [3]string{q.For, q.Against, q.Abstain}
+	if q.Kind == Motion {
+		return count.MotionOptions(q.Options, worded)
+	}
+	if worded != [3]string{} {
+		return nil, errors.New("has For, Against or Abstain, which only a Motion can")
+	}
+	return q.Options, nil
+}
+
 func (q Question) message() *api.Question {
 	if (q.Kind == Pick || q.Kind == Motion) && q.Min == 0 && q.Max == 0 {
 		q.Min, q.Max = 1, 1
 	}
-	if q.Kind == Motion && q.Options == nil {
-		q.Options = []string{"For", "Against", "Abstain"}
-	}
+	q.Options, _ = q.options() // Network.check gives the error
 	if q.Kind == STV && q.Max == 0 {
 		q.Min, q.Max = cmp.Or(q.Min, 1), uint32(question.MostPlaces(len(q.Options)))
 	}

@@ -189,6 +189,7 @@ before this repository and is not in it.
 | [review-of-a-polls-life](review-of-a-polls-life.md) | second links, early votes and closing from far away |
 | [a-box-that-cannot-write](a-box-that-cannot-write.md) | how a box on a full or read-only disk still gives ballots and totals |
 | [suspects-on-disks](suspects-on-disks.md) | what was suspected of boxes and members, and what came of each |
+| [stating-not-guessing](stating-not-guessing.md) | why a motion's sides, the decimal mark and prices in lists are stated, and no longer guessed |
 | [a-line-of-polls](a-line-of-polls.md) | why 3,000 polls at one close all ran late, and how they now end one after another |
 | [the-final-figures](the-final-figures.md) | every run of one late build, beside 2.1 and in overload |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | the runs of `rush` and the overloads, in versions 3.0 and 3.1 |

@@ -1,75 +1,59 @@
 package count
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
-	"unicode"
-
-	"golang.org/x/text/unicode/norm"
 )
 
-// Sides says what a motion's options count as. That goes by their places, whatever their texts.
-var Sides = [3]string{"for", "against", "an abstention"}
+// Sides has the words for a motion's three options. An option counts by its place, whatever its text.
+var Sides = [3]string{"For", "Against", "Abstain"}
 
-// SideNames has the usual texts for each of the [Sides].
-var SideNames = [3]string{
-	"for|yes|aye|yea|in favour|in favor|approve|agree|accept|adopt|support|pro|ja|dafür|zustimmung|oui|pour|sí|si|sì|sim|a favor|favorevole|voor|för|kyllä|tak|za|ano|igen|evet|da|да|за|так|ναι|υπέρ|نعم|موافق|כן|בעד|はい|賛成|赞成|同意|찬성",
-	"against|no|nay|not in favour|not in favor|reject|disagree|disapprove|oppose|opposed|nein|dagegen|gegen|ablehnung|non|contre|contra|en contra|não|contrario|nee|tegen|nej|nei|mot|ei|nie|przeciw|ne|proti|nem|hayır|нет|против|ні|проти|όχι|κατά|لا|ضد|לא|נגד|いいえ|反対|反对|反對|반대",
-	"abstain|abstention|abstentions|abstained|blank|no opinion|enthaltung|enthalten|blanc|abstención|en blanco|abstenção|astenuto|astensione|onthouding|avstår|wstrzymuję się|zdržel se|tartózkodom|çekimser|воздержался|утримався|αποχή|امتناع|ممتنع|נמנע|棄権|弃权|棄權|기권",
+// plainSides are the only texts whose side goes without saying.
+var plainSides = [3][]string{{"for", "yes"}, {"against", "no"}, {"abstain"}}
+
+// ErrUnnamedSides refuses a list such as "Keep the hall", "Sell the hall": nothing says which of them is the motion.
+var ErrUnnamedSides = errors.New(`does not say which option is for and which against: in place of the options, word each side by its name, as for, against and abstain; or list "Yes", "No" and "Abstain", in that order`)
+
+// MotionOptions returns a motion's options in the order in which they count. The organiser has either listed
+// them, or worded some sides by name. A side with no wording gets its word.
+func MotionOptions(listed []string, worded [3]string) ([]string, error) {
+	if len(listed) > 0 {
+		if worded != [3]string{} {
+			return nil, errors.New("has both options and a side that is worded by name: leave the options out")
+		}
+		return listed, checkListed(listed)
+	}
+	options := slices.Clone(Sides[:])
+	for side, text := range worded {
+		if named := plainSide(text); named >= 0 && named != side {
+			return nil, fmt.Errorf("words the side %s as %q, which is another side", Sides[side], text)
+		}
+		if text != "" {
+			options[side] = text
+		}
+	}
+	for side, text := range options {
+		if slices.Index(options, text) < side {
+			return nil, fmt.Errorf("has the option %q twice", text)
+		}
+	}
+	return options, nil
 }
 
-// fillers say nothing of a side, as in "I vote for the motion".
-var fillers = strings.Fields("i vote of the this motion resolution proposal amendment")
-
-// openers name their side whatever follows, as in "Against the sale". "For" is none, since both sides may be for something.
-var openers = strings.Fields("against abstain gegen contre tegen")
-
-// contractions are spelt out, since an apostrophe would end the clause.
-var contractions = strings.NewReplacer("don't", "do not", "don’t", "do not")
-
-// CheckSides refuses a motion's options if one of them names another side than it would count as.
-func CheckSides(options []string) error {
-	for place, option := range options[:min(len(options), len(Sides))] {
-		if side := sideOf(option); (side >= 0 && side != place) || (place == 1 && areSwapped(options[0], option)) {
-			return fmt.Errorf(`would count %q as %s: a motion's options go in the order for, against, abstain; if the order is right, begin the first with "Yes," and the second with "No,"`, option, Sides[place])
-		}
-		if slices.Contains(options[:place], option) {
-			return fmt.Errorf("has the option %q twice", option)
+// checkListed takes each side's plain word, which a comma and more words may follow, as in "Yes, sell it".
+func checkListed(listed []string) error {
+	for place, option := range listed {
+		if word, _, _ := strings.Cut(option, ","); len(listed) != len(Sides) || plainSide(word) != place {
+			return ErrUnnamedSides
 		}
 	}
 	return nil
 }
 
-// areSwapped reports whether two options differ only in their first words, which are against and for, as in "No to it" and "Yes to it".
-// So they are if the first denies the second's word for, as in "Do not approve it" and "Approve it".
-func areSwapped(first, second string) bool {
-	no, subject, _ := strings.Cut(strings.TrimPrefix(gist(first), "do "), " ")
-	denied, _, _ := strings.Cut(subject, " ")
-	yes, same, _ := strings.Cut(gist(second), " ")
-	return sideNamed(yes) == 0 && ((subject == same && sideNamed(no) == 1) || (no == "not" && denied == yes))
-}
-
-// sideOf goes by an option's gist, so "No, keep it" is against and "No objection" is not known, which is -1.
-func sideOf(option string) int {
-	name := gist(option)
-	if first, _, _ := strings.Cut(name, " "); slices.Contains(openers, first) {
-		name = first
-	}
-	return sideNamed(name)
-}
-
-func sideNamed(name string) int {
-	return slices.IndexFunc(SideNames[:], func(names string) bool { return slices.Contains(strings.Split(names, "|"), name) })
-}
-
-// gist is an option's first clause that has more than a letter, without its fillers.
-func gist(option string) string {
-	for clause := range strings.FieldsFuncSeq(norm.NFC.String(contractions.Replace(strings.ToLower(option))), unicode.IsPunct) {
-		words := strings.FieldsFunc(clause, func(c rune) bool { return !unicode.IsLetter(c) })
-		if name := strings.Join(slices.DeleteFunc(words, func(word string) bool { return slices.Contains(fillers, word) }), " "); len(name) > 1 {
-			return name
-		}
-	}
-	return ""
+// plainSide returns the side that a word such as "Yes" or "against" is, or -1.
+func plainSide(word string) int {
+	word = strings.ToLower(strings.TrimSpace(word))
+	return slices.IndexFunc(plainSides[:], func(words []string) bool { return slices.Contains(words, word) })
 }

@@ -89,6 +89,9 @@ func WriteQuestions(w io.Writer, questions []Question) {
 			fmt.Fprintf(w, "  %s\n", q.Description)
 		}
 		for i, option := range q.Options {
+			if q.Kind == "motion" && i < len(counting.Sides) && option != counting.Sides[i] {
+				option = counting.Sides[i] + ": " + option
+			}
 			if option != "" || len(q.Options) > 1 {
 				fmt.Fprintf(w, "  %d. %s\n", i+1, option)
 			}

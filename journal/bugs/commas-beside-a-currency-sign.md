@@ -9,3 +9,7 @@
 **Not mended.** Excusing a sign would let `[€1,500,€2,750]` be split again. Both earlier changes of these patterns refused some sound lists. No mend was tried, since no time was left for an independent test of one.
 
 **Test.** `TestBugCommasBesideACurrencySignAreMisjudged` in internal/cli is expected to fail.
+
+## Mended in version 4
+
+The guess is gone, with the tests that are named above: [the organiser now states it](../stating-not-guessing.md).

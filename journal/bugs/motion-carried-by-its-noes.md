@@ -23,3 +23,7 @@ An independent test of the fix found that "Do not approve the sale" before "Appr
 Sides in words that the lists lack, such as "Keep the hall" or "Do not sell" before "Sell the hall", count by their places. So do denials in other languages. Which of them is for depends on the motion's text, so the same options can be in the right order. `TestBugAMotionInUnknownWordsCanHaveItsSidesSwapped` in internal/count is expected to fail.
 
 An independent test of the check of denials found three that still pass, in words that the lists have: "Not in favour of the sale" before "In favour of the sale", "I do not approve" before "I do approve", and "We do not approve" before "We approve". `areSwapped` compares one first word, and trims "do" only from the first option; "we" is no filler. They are cases of the same test. The check was not widened again, since its last widening [refused sound motions](right-motion-refused.md).
+
+## Mended in version 4
+
+The guess is gone, with the tests that are named above: [the organiser now states it](../stating-not-guessing.md).

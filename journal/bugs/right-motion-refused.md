@@ -11,3 +11,7 @@
 **Not mended.** The refusal stays, since the same options are out of order in the opposite motion.
 
 **Test.** `TestARefusedMotionIsToldHowToKeepItsOrder` in web/moduletest. `TestBugAMotionWhoseForIsADenialIsRefused` in internal/count is expected to fail.
+
+## Mended in version 4
+
+The guess is gone, with the tests that are named above: [the organiser now states it](../stating-not-guessing.md).

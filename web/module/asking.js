@@ -1,7 +1,7 @@
 // Turns questions as an organiser writes them into those of a request, and their details. The defaults are the command's.
 
 import { toBase64, utf8 } from "./bytes.js";
-import { checkSides } from "./count/sides.js";
+import { motionOptions } from "./count/sides.js";
 import { sha256 } from "./crypto/chain.js";
 import { kinds } from "./crypto/question.js";
 import { encode } from "./log/encode.js";
@@ -12,14 +12,24 @@ import { q } from "./prover/field.js";
 
 const [largestDetails, longestDescription, longestLink] = [1 << 20, 4096, 1024];
 
+/** @type {(option: string | Option) => Option} */
+function optionOf(option) {
+  if (typeof option === "string") return { text: option };
+  const { text, description, link, cost, category, ...rest } = option;
+  if (!text || Object.keys(rest).length > 0) throw new TypeError(`an option has a text, and any of description, link, cost and category; not ${JSON.stringify(Object.keys(option))}`);
+  return { text, description: description ?? undefined, link: link ?? undefined, cost, category: category ?? undefined }; // as a database gives them, they may be null
+}
+
 /** @type {(question: Asked) => Option[]} */
-function optionsOf({ kind, options = kind === "motion" ? ["For", "Against", "Abstain"] : [] }) {
-  return options.map((option) => {
-    if (typeof option === "string") return { text: option };
-    const { text, description, link, cost, category, ...rest } = option;
-    if (!text || Object.keys(rest).length > 0) throw new TypeError(`an option has a text, and any of description, link, cost and category; not ${JSON.stringify(Object.keys(option))}`);
-    return { text, description: description ?? undefined, link: link ?? undefined, cost, category: category ?? undefined }; // as a database gives them, they may be null
-  });
+function optionsOf(question) {
+  const listed = (question.options ?? []).map(optionOf);
+  const worded = [question.for, question.against, question.abstain].map((side) => (side ? optionOf(side) : undefined));
+  if (question.kind !== "motion") {
+    if (worded.some(Boolean)) throw new TypeError('only the kind "motion" has for, against and abstain');
+    return listed;
+  }
+  const texts = motionOptions(listed.map(({ text }) => text), worded.map((side) => side?.text));
+  return texts.map((text, side) => listed[side] ?? worded[side] ?? { text });
 }
 
 /** How many of so many candidates one ballot can rank. @param {number} options */
@@ -59,7 +69,6 @@ export function requestedQuestion(question) {
   if (rule !== undefined && (kind !== "stv" || !["scottish", "meek"].includes(rule))) throw new TypeError('only the kind stv has a rule, which is "scottish" or "meek"');
   const options = optionsOf(question);
   if ((question.seats || funds || kind === "stv") && new Set(options.map(({ text }) => text)).size < options.length) throw new RangeError("winners are named by their texts, so no two options may have the same");
-  if (kind === "motion") checkSides(options.map(({ text }) => text));
   const categories = categoriesOf(question, options);
   const costs = question.costs ?? options.flatMap(({ cost }) => cost ?? []);
   if ((costs.length > 0 || maxCost || funds || categories.some((category) => category.maxCost)) && costs.length !== options.length) {
@@ -67,7 +76,7 @@ export function requestedQuestion(question) {
   }
   if ([funds, ...costs].some((amount) => typeof amount === "number" && amount > Number.MAX_SAFE_INTEGER)) throw new RangeError("give a cost or funds above 2^53 as a string of digits, since a number rounds it");
   return {
-    ...question,
+    ...Object.fromEntries(Object.entries(question).filter(([key]) => !["for", "against", "abstain"].includes(key))),
     ...rangeOf(question, options.length),
     kind: kind === "pick" ? undefined : kind[0].toUpperCase() + kind.slice(1),
     options: options.map(({ text }) => text),

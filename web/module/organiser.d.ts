@@ -163,6 +163,10 @@ export interface Plan {
  */
 export interface Asked extends Partial<Omit<Question, "options" | "categories">> {
   options?: (string | Option)[];
+  /** A motion's own wording for a side, in place of options. It may list those only as "Yes", "No" and "Abstain". */
+  for?: string | Option;
+  against?: string | Option;
+  abstain?: string | Option;
   /** Limits a pick within each category that is named. */
   categories?: Record<string, { min?: number; max?: number; maxCost?: number }> | Question["categories"];
 }

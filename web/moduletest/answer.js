@@ -28,7 +28,7 @@ const shapeOf = ({ Kind, Options, Min, Max, Optional, Variance, Ties }) =>
 
 const methods = {
   room: ({ Size, Places }) => ({ Own: withSpare(Size, spareOf(Size.voters)), Standing: withSpare(Size, standingSpareOf(Size.voters, Places)), MinBallots: minBallotsOf(Size.voters) }),
-  motion: (options) => requestedQuestion({ kind: "motion", options }).options,
+  motion: (sides) => requestedQuestion({ kind: "motion", ...sides }).options,
   links: ({ sites, pass, ...voter }) => Object.values(linksOf(sites, voter, pass)),
   notice: ({ ballot, pass }) => Object.values(noticeOf(fromBase64(ballot), pass)).map((stub) => toBase64(stub)),
   decode: (bytes) => decode("Event", fromBase64(bytes)),

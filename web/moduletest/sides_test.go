@@ -1,60 +1,54 @@
 package moduletest
 
 import (
-	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/quorumglass/quorumglass/internal/count"
 )
 
-func TestAMotionInAnotherOrderIsRefusedAsInGo(t *testing.T) {
-	isRefused := map[[3]string]bool{
-		{"Against the sale", "For the sale", "Abstain"}: true,
-		{"B) I vote no, keep it", "Sell", "Pass"}:       true,
-		{"Reject the bid", "Accept the bid", "Pass"}:    true,
-		{"No to the sale", "Yes to the sale", "Pass"}:   true,
-		{"Accept the bid", "Reject the bid", "Pass"}:    false,
-		{"Reject the bid", "Accept another", "Pass"}:    false,
-		{"Do not approve it", "Approve it", "Pass"}:     true,
-		{"I don’t agree", "I agree", "Don't know"}:      true,
-		{"Not for the sale", "For the sale", "Pass"}:    true,
-		{"Approve it", "Don't approve it", "Pass"}:      false,
-		{"Do not reject it", "Reject it", "Pass"}:       false,
-		{"Sell", "Sell", "Pass"}:                        true,
-		{"For the sale", "Against the sale", "Abstain"}: false,
-		{"No objection", "For another way", "Pass"}:     false,
+func TestAMotionsSidesAreStatedAndNeverGuessed(t *testing.T) {
+	type motion struct {
+		Options []string `json:"options,omitempty"`
+		For     string   `json:"for,omitempty"`
+		Against string   `json:"against,omitempty"`
+		Abstain string   `json:"abstain,omitempty"`
+		// want is empty for a refusal.
+		want string
 	}
-	for side, names := range count.SideNames {
-		for name := range strings.SplitSeq(names, "|") {
-			for place := range count.Sides {
-				options := [3]string{"Sell", "Keep", "Pass"}
-				options[place] = name
-				isRefused[options] = place != side
-			}
+	listed := func(options string) motion { return motion{Options: strings.Split(options, "|")} }
+	kept := func(options string) motion { return motion{Options: strings.Split(options, "|"), want: options} }
+	motions := []motion{
+		{want: "For|Against|Abstain"},
+		{For: "Sell the hall", Against: "Keep the hall", want: "Sell the hall|Keep the hall|Abstain"},
+		{For: "Not for profit", Against: "For profit", want: "Not for profit|For profit|Abstain"},
+		{Abstain: "No opinion", want: "For|Against|No opinion"},
+		{For: "Ja", Against: "Nein", Abstain: "Enthaltung", want: "Ja|Nein|Enthaltung"},
+		{For: "No", Against: "Yes"},
+		{For: "Sell", Against: "Sell"},
+		{For: "Sell", Options: []string{"Yes", "No", "Abstain"}},
+		kept("Yes|No|Abstain"),
+		kept("FOR|against|Abstain"),
+		kept("Yes, Not for profit|No, For profit|Abstain"),
+		listed("No|Yes|Abstain"),
+		listed("Yes|Abstain|No"),
+		listed("Yes|No"),
+		listed("Yes, now|No, never|Yes, later"),
+		listed("Keep the hall|Sell the hall|Abstain"),
+		listed("Not in favour of the sale|In favour of the sale|Abstain"),
+		listed("I do not approve|I do approve|Abstain"),
+		listed("We do not approve|We approve|Abstain"),
+		listed("Nein|Ja|Enthaltung"),
+	}
+	for i, got := range ask[[]string](t, "motion", motions) {
+		m := motions[i]
+		inGo, err := count.MotionOptions(m.Options, [3]string{m.For, m.Against, m.Abstain})
+		if err != nil {
+			inGo = nil
 		}
-	}
-	var cases [][3]string
-	for options := range isRefused {
-		cases = append(cases, options)
-	}
-	for i, got := range ask[[]string](t, "motion", cases) {
-		if want, inGo := isRefused[cases[i]], count.CheckSides(cases[i][:]); (got.Value == nil) != want || (inGo != nil) != want {
-			t.Errorf("%q gives %v in Go, and %+v in JavaScript", cases[i], inGo, got)
+		if strings.Join(inGo, "|") != m.want || !slices.Equal(got.Value, inGo) {
+			t.Errorf("%+v gives %q, %v in Go, and %+v in JavaScript", m, inGo, err, got)
 		}
-	}
-}
-
-func TestARefusedMotionIsToldHowToKeepItsOrder(t *testing.T) {
-	const advice = `if the order is right, begin the first with "Yes," and the second with "No,"`
-	refused, advised := []string{"Not for profit", "For profit", "Abstain"}, []string{"Yes, Not for profit", "No, For profit", "Abstain"}
-	got := ask[[]string](t, "motion", [][]string{refused, advised})
-	for _, refusal := range []any{count.CheckSides(refused), got[0]} {
-		if !strings.Contains(fmt.Sprint(refusal), advice) {
-			t.Errorf("the refusal is %v", refusal)
-		}
-	}
-	if err := count.CheckSides(advised); err != nil || got[1].Value == nil {
-		t.Errorf("%q gives %v in Go, and %+v in JavaScript", advised, err, got[1])
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/spf13/pflag"
@@ -164,10 +165,10 @@ func (p *pollFlags) decode(text []byte) error {
 	}
 	strict := yaml.NewDecoder(bytes.NewReader(text))
 	strict.KnownFields(true) // which a tree cannot be decoded with
-	if err := strict.Decode(new(pollFlags)); err != nil {
+	if err := checkNotCut(&tree, ""); err != nil {
 		return err
 	}
-	if err := checkNotCut(&tree, ""); err != nil {
+	if err := strict.Decode(new(pollFlags)); err != nil {
 		return err
 	}
 	if err := keepAsWritten(&tree); err != nil {
@@ -242,7 +243,7 @@ func checkNoMore(file *yaml.Decoder) error {
 }
 
 // shownKeys have the texts that voters read.
-var shownKeys = []string{"title", "description", "organiser", "contact", "text", "category"}
+var shownKeys = []string{"title", "description", "organiser", "contact", "text", "category", "for", "against", "abstain"}
 
 // restOfAText is a comment with no space after its mark, as in "Accept offer #2".
 var restOfAText = regexp.MustCompile(`^#+[^\s#]`)
@@ -253,7 +254,7 @@ func checkNotCut(node *yaml.Node, key string) error {
 	if isShown && node.Kind == yaml.ScalarNode && node.Style == 0 && restOfAText.MatchString(node.LineComment) {
 		return fmt.Errorf("line %d: %q would be left out as a comment; put the whole text in quotes, or a space after the # of a comment", node.Line, node.LineComment)
 	}
-	if isShown && node.Kind == yaml.SequenceNode {
+	if node.Kind == yaml.MappingNode || (isShown && node.Kind == yaml.SequenceNode) {
 		if err := checkNoSplitNumber(node.Content); err != nil {
 			return err
 		}
@@ -269,30 +270,28 @@ func checkNotCut(node *yaml.Node, key string) error {
 	return nil
 }
 
-var (
-	oneNumber  = regexp.MustCompile(`((^|\D)\d{1,3},\d{3}|\p{Sc} ?\d+,\d\d)(\D|$)`)
-	twoNumbers = regexp.MustCompile(`^[-–\d.]+,[1-9]`)
-)
+var bareInteger = regexp.MustCompile(`^(0|-?[1-9]\d*)$`)
 
-// checkNoSplitNumber refuses a list such as [$1,500, $2,750]. One of bare numbers or ranges with no space after any comma, as [100,200], means what it says.
+// checkNoSplitNumber refuses a comma between two digits, as in [$1,500, $2,750], which may be within a number or between
+// two. Only a list of bare integers with no space after any comma, as [10,20,50], is taken as it stands.
 func checkNoSplitNumber(items []*yaml.Node) error {
-	var tight []int
-	hasSpaces := false
+	var split *yaml.Node
+	var text string
+	isBare := true
 	for i := 1; i < len(items); i++ {
-		switch left, right := items[i-1], items[i]; {
-		case left.Line != right.Line || left.Style != 0 || right.Style != 0:
-		case right.Column == left.Column+utf8.RuneCountInString(left.Value)+1:
-			tight = append(tight, i)
-		default:
-			hasSpaces = true
+		left, right := items[i-1], items[i]
+		isTight := left.Style == 0 && right.Style == 0 && left.Line == right.Line && right.Column == left.Column+utf8.RuneCountInString(left.Value)+1
+		isBare = isBare && isTight && bareInteger.MatchString(left.Value) && bareInteger.MatchString(right.Value)
+		last, _ := utf8.DecodeLastRuneInString(left.Value)
+		first, _ := utf8.DecodeRuneInString(right.Value)
+		if split == nil && isTight && unicode.IsDigit(last) && unicode.IsDigit(first) {
+			split, text = right, left.Value+","+right.Value
 		}
 	}
-	for _, i := range tight {
-		if text := items[i-1].Value + "," + items[i].Value; oneNumber.MatchString(text) && (hasSpaces || !twoNumbers.MatchString(text)) {
-			return fmt.Errorf("line %d: %q would be split at its comma; put the whole text in quotes, or a space after a comma between two", items[i].Line, text)
-		}
+	if split == nil || isBare {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("line %d: %q would be split at its comma; put the whole text in quotes, or a space after a comma between two", split.Line, text)
 }
 
 var leadingZero = regexp.MustCompile(`^[-+]?0[\d_]`)

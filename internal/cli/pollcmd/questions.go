@@ -2,12 +2,14 @@ package pollcmd
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"strings"
 
 	"github.com/spf13/pflag"
 
 	"github.com/quorumglass/quorumglass/internal/cli/command"
+	counting "github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 )
@@ -23,6 +25,9 @@ func addQuestionFlags(flags *pflag.FlagSet, p *questionFlags) {
 	flags.StringVar(&p.Text, "question", "", "the question (default the title)")
 	flags.StringVar(&p.Kind, "kind", "", "how it is answered: "+strings.Join(plan.Kinds, ", ")+" (default pick)")
 	flags.StringArrayVar(&p.options, "option", nil, "one of the question's options; repeat it for each")
+	flags.StringVar(&p.For.Text, "for", "", "a motion's `wording` for a vote in favour (default For)")
+	flags.StringVar(&p.Against.Text, "against", "", "its `wording` for a vote against (default Against)")
+	flags.StringVar(&p.Abstain.Text, "abstain", "", "its `wording` for an abstention (default Abstain)")
 	p.Min = flags.Uint32("min", 0, "the fewest picks (default 1; 0 allows a blank vote), the lowest value, or the least of a budget to spend")
 	p.Max = flags.Uint32("max", 0, "the most picks (default 1), the highest value, the budget, or the credits")
 	flags.Uint32Var(&p.Score, "score", 0, "have voters score every option from 0 to this: short for --kind scale --max")
@@ -47,7 +52,7 @@ func addQuestionFlags(flags *pflag.FlagSet, p *questionFlags) {
 }
 
 func (p *pollFlags) hasFlaggedQuestion() bool {
-	return len(p.flagged.options) > 0 || len(p.flagged.Labels) > 0 || p.flagged.Kind != ""
+	return len(p.flagged.options) > 0 || len(p.flagged.Labels) > 0 || p.flagged.Kind != "" || p.flagged.Sides != (plan.Sides{})
 }
 
 func (p *pollFlags) flaggedQuestion(flags *pflag.FlagSet) (plan.Question, error) {
@@ -88,7 +93,7 @@ func (p *pollFlags) settleQuestions(flags *pflag.FlagSet) error {
 	stray := questionFlagIn(flags)
 	switch {
 	case len(plans) > 0 && byFlags:
-		return command.Usagef("give the questions either in the file or with --option, not both")
+		return command.Usagef("give the questions either in the file or with flags such as --option, not both")
 	case len(plans) > 0 && stray != "":
 		return command.Usagef("describe the questions either in the file or with flags such as --%s, not both", stray)
 	case len(plans) == 0 && !byFlags:
@@ -100,7 +105,12 @@ func (p *pollFlags) settleQuestions(flags *pflag.FlagSet) error {
 		}
 		p.Questions = []plan.Question{q}
 	}
-	if _, err := plan.Questions(p.Questions); err != nil {
+	switch _, err := plan.Questions(p.Questions); {
+	case errors.Is(err, counting.ErrUnnamedSides) && byFlags:
+		return command.WithHint(command.UsageError{Err: err}, `in place of --option, give the likes of --for "Sell the hall" --against "Keep the hall"`)
+	case errors.Is(err, counting.ErrUnnamedSides):
+		return command.WithHint(command.UsageError{Err: err}, `in place of options:, write lines such as "for: Sell the hall" and "against: Keep the hall"`)
+	case err != nil:
 		return command.UsageError{Err: err}
 	}
 	return nil

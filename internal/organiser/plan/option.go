@@ -118,7 +118,8 @@ func categoryOf(q *api.Question, name string) *api.Question_Category {
 func (p *Poll) Details() *api.Details {
 	details := new(api.Details)
 	for i, q := range p.Questions {
-		for j, o := range q.Options {
+		options, _ := q.options() // Questions gives the error
+		for j, o := range options {
 			if q.kind() != "pick" { // whose record alone has categories
 				o.Description = o.Category + "\n" + o.Description
 			}

@@ -24,6 +24,7 @@ type Question struct {
 	Description string   `yaml:"description,omitempty" json:"description,omitempty"`
 	Kind        string   `yaml:"kind,omitempty" json:"kind,omitempty"`
 	Options     []Option `yaml:"options,omitempty" json:"options,omitempty"`
+	Sides       `yaml:",inline"`
 	// Min and Max are nil if unset, which is not the same as zero.
 	Min      *uint32  `yaml:"min,omitempty" json:"min,omitempty"`
 	Max      *uint32  `yaml:"max,omitempty" json:"max,omitempty"`
@@ -62,6 +63,9 @@ func (p Question) kind() string {
 	if p.Score > 0 || len(p.Labels) > 0 {
 		implied = "scale"
 	}
+	if p.Sides != (Sides{}) {
+		implied = "motion"
+	}
 	return strings.ToLower(cmp.Or(p.Kind, implied))
 }
 
@@ -73,8 +77,10 @@ func (p Question) question() (*api.Question, error) {
 		return nil, fmt.Errorf("is of the kind %q, which is none of %s", p.Kind, strings.Join(Kinds, ", "))
 	case p.Score > 0 && (name != "scale" || p.Max != nil):
 		return nil, fmt.Errorf("has a score, which stands for a scale with that max: give one or the other")
-	case name == "motion" && len(p.Options) == 0:
-		p.Options = Options("For", "Against", "Abstain")
+	}
+	var err error
+	if p.Options, err = p.options(); err != nil {
+		return nil, err
 	}
 	q := &api.Question{
 		Text: unfolded(p.Text), Description: strings.TrimSpace(p.Description), Kind: api.Question_Kind(kind), Labels: p.Labels,
@@ -146,11 +152,6 @@ func or[T any](given *T, otherwise T) T {
 func checkChoice(q *api.Question) error {
 	if q.Kind == api.Question_KIND_UNSPECIFIED && len(q.Options) == 1 && q.Min == 1 && !q.Optional {
 		return fmt.Errorf("leaves no choice but %q: give each option separately, or a min of 0", q.Options[0])
-	}
-	if q.Kind == api.Question_KIND_MOTION {
-		if err := count.CheckSides(q.Options); err != nil {
-			return err
-		}
 	}
 	if blank := slices.IndexFunc(q.Options, func(option string) bool { return asSeen(option) == "" }); blank >= 0 && len(q.Options) > 1 {
 		return fmt.Errorf("needs a text for option %d", blank+1)

@@ -45,7 +45,9 @@ func Copy(spec *api.JobSpec, details *api.Details, closes string) Poll {
 	if spec.GetTiesByLot() {
 		p.TieBreak = ByLot
 	}
-	p.Questions = Written(spec, details)
+	for _, q := range Written(spec, details) {
+		p.Questions = append(p.Questions, q.withNamedSides())
+	}
 	return p
 }
 

@@ -52,7 +52,7 @@ func (p Question) terms() (terms []Term) {
 		}
 	}
 	if p.Kind == "motion" && len(options) == len(count.Sides) {
-		for i, side := range count.Sides {
+		for i, side := range []string{"for", "against", "an abstention"} {
 			add(true, "Counts as "+side, options[i])
 		}
 		needed := "More for than against"

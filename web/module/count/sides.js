@@ -1,47 +1,27 @@
 // A motion's options count by their places, whatever their texts. This is internal/count/sides.go, and web/moduletest holds it to that.
 
-const sides = ["for", "against", "an abstention"];
+export const sides = ["For", "Against", "Abstain"];
 
-/** The usual texts for each side. */
-const sideNames = [
-  "for|yes|aye|yea|in favour|in favor|approve|agree|accept|adopt|support|pro|ja|dafür|zustimmung|oui|pour|sí|si|sì|sim|a favor|favorevole|voor|för|kyllä|tak|za|ano|igen|evet|da|да|за|так|ναι|υπέρ|نعم|موافق|כן|בעד|はい|賛成|赞成|同意|찬성",
-  "against|no|nay|not in favour|not in favor|reject|disagree|disapprove|oppose|opposed|nein|dagegen|gegen|ablehnung|non|contre|contra|en contra|não|contrario|nee|tegen|nej|nei|mot|ei|nie|przeciw|ne|proti|nem|hayır|нет|против|ні|проти|όχι|κατά|لا|ضد|לא|נגד|いいえ|反対|反对|反對|반대",
-  "abstain|abstention|abstentions|abstained|blank|no opinion|enthaltung|enthalten|blanc|abstención|en blanco|abstenção|astenuto|astensione|onthouding|avstår|wstrzymuję się|zdržel se|tartózkodom|çekimser|воздержался|утримався|αποχή|امتناع|ممتنع|נמנע|棄権|弃权|棄權|기권",
-].map((names) => names.split("|"));
+/** The only texts whose side goes without saying. */
+const plainSides = [["for", "yes"], ["against", "no"], ["abstain"]];
 
-const fillers = "i vote of the this motion resolution proposal amendment".split(" ");
-const openers = "against abstain gegen contre tegen".split(" ");
+/** Gives -1 for any other word. @param {string} word */
+const plainSide = (word) => plainSides.findIndex((words) => words.includes(word.trim().toLowerCase()));
 
-/** Gives the words of an option's first clause that has more than a letter. @param {string} option */
-function gist(option) {
-  for (const clause of option.toLowerCase().replace(/don['’]t/g, "do not").normalize("NFC").split(/\p{P}/u)) {
-    const words = clause.split(/\P{L}/u).filter((word) => word && !fillers.includes(word));
-    if (!/^[a-z]?$/.test(words.join(" "))) return words;
+/**
+ * Returns a motion's options in the order in which they count. The organiser has either listed them, or worded some sides by name.
+ * @type {(listed: string[], worded: (string | undefined)[]) => string[]}
+ */
+export function motionOptions(listed, worded) {
+  if (listed.length > 0) {
+    if (worded.some(Boolean)) throw new RangeError("a motion has both options and a side that is worded by name: leave the options out");
+    if (listed.length === sides.length && listed.every((option, place) => plainSide(option.split(",")[0]) === place)) return listed;
+    throw new RangeError('a motion does not say which option is for and which against: in place of the options, word each side by its name, as for, against and abstain; or list "Yes", "No" and "Abstain", in that order');
   }
-  return [];
-}
-
-/** @param {string} name */
-const sideNamed = (name) => sideNames.findIndex((names) => names.includes(name));
-
-/** Gives -1 if that is not known. @param {string} option */
-function sideOf(option) {
-  const words = gist(option);
-  return sideNamed(openers.includes(words[0]) ? words[0] : words.join(" "));
-}
-
-/** Is true of "No to it" and "Yes to it", and of "Do not approve it" and "Approve it". @param {string} first @param {string} second */
-function areSwapped(first, second) {
-  const words = gist(first);
-  const [[no, ...subject], [yes, ...same]] = [words[0] === "do" ? words.slice(1) : words, gist(second)];
-  return sideNamed(yes) === 0 && ((subject.join(" ") === same.join(" ") && sideNamed(no) === 1) || (no === "not" && subject[0] === yes));
-}
-
-/** Refuses a motion's options if one of them names another side than it would count as. @param {string[]} options */
-export function checkSides(options) {
-  for (const [place, option] of options.slice(0, sides.length).entries()) {
-    const isMisplaced = ![-1, place].includes(sideOf(option)) || (place === 1 && areSwapped(options[0], option));
-    if (isMisplaced) throw new RangeError(`a motion would count "${option}" as ${sides[place]}: its options go in the order for, against, abstain; if the order is right, begin the first with "Yes," and the second with "No,"`);
-    if (options.indexOf(option) < place) throw new RangeError(`a motion has the option "${option}" twice`);
+  const options = sides.map((word, side) => worded[side] || word);
+  for (const [side, text] of options.entries()) {
+    if (![-1, side].includes(plainSide(text))) throw new RangeError(`a motion words the side ${sides[side]} as "${text}", which is another side`);
+    if (options.indexOf(text) < side) throw new RangeError(`a motion has the option "${text}" twice`);
   }
+  return options;
 }

@@ -7,6 +7,7 @@ import { button, editing, instantOf, localInput, zone } from "./controls.js";
 import { fitNotice } from "./fit.js";
 import { optionFields } from "./options.js";
 import { saveSoon } from "./saving.js";
+import { sideFields } from "./sides.js";
 import { movingFields, openingFields } from "./times.js";
 
 const seats = (edit, hint, placeholder) => edit.number("seats", "Seats to fill", hint, placeholder);
@@ -20,7 +21,7 @@ const setAside = Symbol("earlier kinds");
 /** The settings that mean the same in several kinds, and those kinds. */
 const sharedBy = { seats: ["pick", "stv", "ranking", "borda"], funds: ["pick", "budget", "borda"], ties: ["ranking", "borda"], optional: ["pick", "scale", "number"] };
 
-// Each kind has a name, what a question of it begins with, and its fields, given the maker of those for options.
+// Each kind has a name, what a question of it begins with, and its fields, given the makers of those for options and for a motion's sides.
 const kinds = {
   pick: ["Choose one or several", {}, (edit, options) => [
     options(),
@@ -31,8 +32,10 @@ const kinds = {
     h("div.fields", seats(edit, "With no seats or funds, nobody is named a winner."), funds(edit)),
     edit.tick("optional", "Let voters abstain"),
   ]],
-  motion: ["For, against or abstain", {}, (edit) =>
-    edit.text("majority", "Majority needed", "Such as 2/3 or 75%, of the votes for and against.", { placeholder: "Over half" })],
+  motion: ["For, against or abstain", {}, (edit, _, sides) => [
+    sides(),
+    edit.text("majority", "Majority needed", "Such as 2/3 or 75%, of the votes for and against.", { placeholder: "Over half" }),
+  ]],
   stv: ["Rank, with transfers (STV)", {}, (edit, options) => [
     options(),
     h("div.fields", seats(edit, "With one, this is instant runoff.", "1"), edit.choice("rule", "Counting rule", [["scottish", "Scottish"], ["meek", "Meek"]])),
@@ -107,7 +110,7 @@ function questionCard(questions, i, changed, redraw) {
     h("div.fields",
       edit.choice("kind", "How it is answered", Object.entries(kinds).map(([kind, [label]]) => [kind, label])),
       edit.text("description", "Explanation (optional)")),
-    kinds[question.kind][2](edit, () => optionFields(question, `q${i}`, changed)),
+    kinds[question.kind][2](edit, () => optionFields(question, `q${i}`, changed), () => sideFields(question, `q${i}`, changed)),
   );
 }
 

@@ -1,14 +1,16 @@
 // A motion: a pick of for, against or abstain.
 
+import { sides } from "../../module/count/sides.js";
 import { say } from "../common/say.js";
 import { pick } from "./choices.js";
 
 /** @import { Question } from "../../module/quorumglass.js" */
 
-const usual = ["For", "Against", "Abstain"];
-
-/** Puts the options in the voter's language, unless the organiser has worded them. @param {Question} question */
-const translated = (question) => ({ ...question, options: question.options.map((text, i) => (text === usual[i] ? say(`motion.${text}`) : text)) });
+/** Names each side in the voter's language, before any wording of the organiser's, so that none can pass for another. @param {Question} question */
+const translated = (question) => ({
+  ...question,
+  options: question.options.map((text, i) => (text === sides[i] ? say(`motion.${text}`) : `${say(`motion.${sides[i]}`)}: ${text}`)),
+});
 
 export const motion = {
   ...pick,

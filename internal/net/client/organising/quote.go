@@ -61,9 +61,6 @@ func compareOffers(a, b offer) int {
 // The fee is held to settings that the keepers have signed. It is filled in only if Q replicas
 // have signed that those are still in force, or two gateways say so.
 func (c *Client) Quote(ctx context.Context, spec *api.JobSpec) (*Quote, error) {
-	if err := checkMotions(spec); err != nil {
-		return nil, err
-	}
 	if err := c.CheckClock(ctx); err != nil {
 		return nil, err
 	}
