@@ -54,7 +54,7 @@ func (d *Desk) WriteVoters(w io.Writer, id string, voters []Voter) error {
 }
 
 func (v Voter) cells(decimals count.Decimals) []string {
-	return []string{fmt.Sprint(v.Serial), roll.EscapeFormula(v.Name), roll.EscapeFormula(v.Email), count.Format(v.Weight, decimals), roll.EscapeFormula(v.Group)}
+	return []string{fmt.Sprint(v.Serial), roll.EscapeFormula(v.Name), roll.EscapeFormula(v.Email), roll.FormatWeight(v.Weight, decimals), roll.EscapeFormula(v.Group)}
 }
 
 // WriteLinks writes CSV for a mail merge.

@@ -1,6 +1,7 @@
 package organiser
 
 import (
+	"cmp"
 	"regexp"
 	"strings"
 
@@ -10,9 +11,10 @@ import (
 // The console guesses further than the command line would, since the organiser
 // sees the columns before anything is issued. It never guesses at weights or groups.
 var (
-	nameHeading    = regexp.MustCompile(`(?i)name`)
-	likelyHeading  = regexp.MustCompile(`(?i)name\b|\b(e-?)?mail|address`)
-	surnameHeading = regexp.MustCompile(`(?i)^(sur|last|family).?name$`)
+	nameHeading     = regexp.MustCompile(`(?i)name`)
+	likelyHeading   = regexp.MustCompile(`(?i)name\b|\b(e-?)?mail|address`)
+	surnameHeading  = regexp.MustCompile(`(?i)^((sur|last|family|nach|familien).?name|nom|apellidos?|sobrenome)$`)
+	forenameHeading = regexp.MustCompile(`(?i)^((first|given|fore|vor).?name|prénom|nombre|nome)$`)
 )
 
 func guessReading(file string, sheet *roll.Sheet) Reading {
@@ -21,7 +23,7 @@ func guessReading(file string, sheet *roll.Sheet) Reading {
 		top := strings.Join(sheet.Rows[0].Cells, " ")
 		layout.Header = likelyHeading.MatchString(top) && !strings.Contains(top, "@")
 	}
-	surname := 0
+	var forename, surname int
 	for i, heading := range sheet.Rows[0].Cells {
 		column, addresses := i+1, 0
 		for _, row := range sheet.Rows {
@@ -35,9 +37,14 @@ func guessReading(file string, sheet *roll.Sheet) Reading {
 			layout.Email = column
 		case layout.Header && surnameHeading.MatchString(heading):
 			surname = column
-		case layout.Header && layout.Name == 0 && nameHeading.MatchString(heading):
+		case layout.Header && layout.Name == 0 && (nameHeading.MatchString(heading) || forenameHeading.MatchString(heading)):
 			layout.Name = column
+		case layout.Header && forenameHeading.MatchString(heading):
+			forename = column
 		}
+	}
+	if forename != 0 { // beside which a bare "Name" is the surname
+		layout.Name, surname = forename, cmp.Or(surname, layout.Name)
 	}
 	if layout.Name == 0 {
 		layout.Name, surname = surname, 0

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/crypto/disclosure"
+	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
@@ -211,8 +212,13 @@ func readRoll(s source, p *Poll) (*Import, error) {
 	}
 	layout.Decimals, layout.Round, layout.Mark = defaultDecimals, true, p.Reading.DecimalMark
 	if chosen := p.Reading.WeightDecimals; chosen != nil {
-		layout.Decimals, layout.ExpectsThousandths = min(*chosen, roll.MaxDecimals), *chosen >= 3
+		layout.Decimals = min(*chosen, roll.MaxDecimals)
 	}
+	if doubt := sheet.MarkDoubt(layout); doubt != nil { // no weight is known until that is settled
+		in.Doubts = append(in.Doubts, doubt...)
+		return in, nil
+	}
+	layout.AddUp = p.Reading.AddUpWeights
 	written := sheet.Decimals(layout)
 	if layout.Decimals = min(layout.Decimals, written); layout.Decimals < written {
 		in.Warnings = append(in.Warnings, fmt.Sprintf("The weights have up to %d decimals, and are rounded to %d.", written, layout.Decimals))
@@ -222,6 +228,9 @@ func readRoll(s source, p *Poll) (*Import, error) {
 	if problems, ok := errors.AsType[roll.Problems](err); ok {
 		in.Faults = takeFaults(sheet, problems)
 		in.roll, _ = sheet.Read(layout) // with none left, the faults say why
+	}
+	if added := sheet.Size(layout) - len(in.roll); in.roll != nil && added > 0 {
+		in.Warnings = append(in.Warnings, fmt.Sprintf("Added to the weight of an earlier row with the same address: %s.", display.Count(added, "row")))
 	}
 	in.merge(p.Reading)
 	in.Doubts = append(in.Doubts, sheet.Doubts(layout, in.roll, p.Reading.Decisions)...)

@@ -200,3 +200,11 @@ func TestNoDraftIsLaunchedWhileItsRollIsInDoubt(t *testing.T) {
 		t.Errorf("got %v", proposed.voters)
 	}
 }
+
+func TestBothColumnsOfANameAreGuessed(t *testing.T) {
+	for headings, want := range map[string]string{"Vorname;Nachname": "A B", "Nachname;Vorname": "B A", "Name;Vorname": "B A", "Prénom;Nom": "A B", "Name;Branch name": "A"} {
+		if in := imported(t, headings+";E-Mail\nA;B;a@example.org\n"); in.Voters != 1 || in.roll[0].Name != want {
+			t.Errorf("%s gives %v, want %s", headings, in.roll, want)
+		}
+	}
+}

@@ -38,7 +38,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Four waits at gateways and boxes](waits-at-gateways-and-boxes.md)
 - [Of two changes that wait out an outage, the earlier can replace the later](earlier-change-replaces-the-later.md)
 - [Settings that an open wide poll forbids are reported as unsettled](refused-settings-called-unsettled.md)
-- [One mistyped weight had the others' thousands read as decimals](one-typo-divided-the-weights.md)
 - [A sign-in site that is cut off keeps a dropped gateway](cut-off-sign-in-keeps-a-gateway.md)
 - [A summary of members by address is taken for a second roll](summary-sheet-taken-for-a-roll.md)
 - [The console's errors of saving outlive their cause](save-errors-outlive-their-cause.md)
@@ -120,6 +119,8 @@ These have no test yet:
 - [A meeting's screens and rules disagreed: set aside, the quorum, an extension](set-aside-quorum-and-extension.md)
 - [A shared phone voted as another member](shared-phone-voted-as-another.md)
 - [Older browsers, no storage, a slow clock and escaped links kept voters out](odd-browsers-and-links.md)
+- [One mistyped weight had the others' thousands read as decimals](one-typo-divided-the-weights.md)
+- [One owner's flats were called duplicates](flats-called-duplicates.md)
 - [Commas beside a currency sign are misjudged](commas-beside-a-currency-sign.md)
 - [A motion in the right order is refused if its "for" is a denial](right-motion-refused.md)
 - [A motion whose sides were whole phrases was carried by its noes](motion-carried-by-its-noes.md)

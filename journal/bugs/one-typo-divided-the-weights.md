@@ -25,3 +25,7 @@ The rows that show a mark are now weighed against three signs of thousands: padd
 ## What is left
 
 Mistyped thousands with too few signs are read as decimals. `12.345 7.891 23.456 1.23 4.56` is also a sound file, so refusing it would refuse those that the second fix lets in. With no sign at all, one typo is enough, which the first fix refused. `TestBugMistypedThousandsThatLookLikeDecimalsDivideTheRest` is expected to fail.
+
+## Mended in version 4
+
+The scoring is gone: [the organiser now states the mark](../stating-not-guessing.md#the-decimal-mark). `TestNoRowSettlesTheDecimalMarkOfAnother` has all of these files.

@@ -241,7 +241,7 @@ func (o *office) tryASurveysRoll() {
 	o.click("#tab-import")
 	o.upload("file", path)
 	o.await("main", "panel.csv")
-	o.fill("column-more-0", "3", "reading-weight_decimals", "3")
+	o.fill("column-more-0", "3", "reading-weight_decimals", "3", "reading-decimal_mark", "point")
 	o.await("#import", "weighing 1.755")
 	o.await("#import", "age: Young")
 	o.await("#fit", "this roll has weights")

@@ -18,7 +18,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
-	"github.com/quorumglass/quorumglass/internal/resultview"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
 
@@ -116,7 +115,7 @@ func (f *passFile) sign(voters []rollchange.Member) signedRows {
 	for _, v := range voters {
 		pass := f.register.Pass(v)
 		link, second := organising.Links(f.sites, pass)
-		rows.Write(f.row(fmt.Sprint(pass.Serial), roll.EscapeFormula(v.Name), string(resultview.Weighed(v.Weight, f.register.Decimals())), pass.Text(), link, second, roll.EscapeFormula(v.Email), roll.EscapeFormula(v.Group)))
+		rows.Write(f.row(fmt.Sprint(pass.Serial), roll.EscapeFormula(v.Name), roll.FormatWeight(v.Weight, f.register.Decimals()), pass.Text(), link, second, roll.EscapeFormula(v.Email), roll.EscapeFormula(v.Group)))
 	}
 	rows.Flush()
 	return signedRows{text.Bytes(), len(voters)}

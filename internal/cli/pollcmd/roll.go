@@ -80,6 +80,7 @@ func (r *rollSource) addColumnFlags(flags *pflag.FlagSet) {
 	// votes. Give one when a refusal names it, having looked at the file (journal/rolls.md).
 	flags.TextVar(&r.HiddenRows, "hidden-rows", roll.Verdict(""), "whether to `keep|skip` the rows that a workbook hides")
 	flags.TextVar(&r.DecimalMark, "decimal-mark", roll.Mark(""), "whether a `point|comma` comes before the weights' decimals")
+	flags.BoolVar(&r.AddUpWeights, "add-up-weights", false, "the rows of one address are one voter, with the sum of their weights")
 	flags.BoolVar(&r.FirstSheet, "first-sheet", false, "a workbook's other sheets have no voters")
 	flags.BoolVar(&r.NoTotals, "no-totals", false, "the rows that may be totals are voters")
 	flags.BoolVar(&r.GroupsAsWritten, "groups-as-written", false, "each spelling of a group's name is a group of its own")
@@ -98,6 +99,7 @@ var settling = map[roll.Doubt]string{
 	roll.HiddenRows:    "give --hidden-rows skip to leave such rows out, or --hidden-rows keep if they are voters",
 	roll.UnreadNumbers: "name the column of weights with --weight-column, or give --weight-column none for a weight of 1",
 	roll.MayBeTotals:   "delete any row of totals, and give --no-totals if those that are left are voters",
+	roll.UnclearMark:   "give --decimal-mark point if 1,200 is twelve hundred and 1.200 is 1.2, or --decimal-mark comma if it is the other way round",
 	roll.SameMailbox:   "delete one of the rows, or give --different-people if they are two people",
 	roll.SimilarGroups: "write the name in one way, or give --groups-as-written if they are two groups",
 }
@@ -178,8 +180,8 @@ func (r *rollSource) readSheet(sheet *roll.Sheet) (rollView, error) {
 		voters = voters.Rounded(int(r.RoundWeights))
 	}
 	v := newRollView(r.Roll, sheet, layout, voters)
-	v.read.RoundWeights, v.read.RoundDecimals = r.RoundWeights, r.roundDecimals()
-	v.Skipped, v.Hidden = slices.Compact(skipped), hidden
+	v.read.RoundWeights, v.read.RoundDecimals, v.read.DecimalMark = r.RoundWeights, r.roundDecimals(), layout.Mark
+	v.Skipped, v.Hidden, v.AddedUp = slices.Compact(skipped), hidden, sheet.Size(layout)-len(voters)
 	err = v.rescale(voters.FewestDecimals(form.Decimals))
 	return v, err
 }
@@ -190,9 +192,10 @@ func (r *rollSource) layout(sheet *roll.Sheet) (roll.Layout, error) {
 		choice.Group, choice.MoreGroups = r.GroupColumns[0], r.GroupColumns[1:]
 	}
 	layout, err := sheet.Layout(sheet.Like(r.first, choice))
-	layout.Decimals, layout.Round, layout.Mark = roll.MaxDecimals, r.RoundWeights > 0, r.DecimalMark
+	layout.Decimals, layout.Round, layout.AddUp = roll.MaxDecimals, r.RoundWeights > 0, r.AddUpWeights
+	layout.Mark = cmp.Or(r.DecimalMark, r.first.DecimalMark)
 	if decimals := r.roundDecimals(); decimals != nil {
-		layout.Decimals, layout.Round, layout.ExpectsThousandths = counting.Decimals(*decimals), true, r.WeightDecimals.Number >= 3
+		layout.Decimals, layout.Round = counting.Decimals(*decimals), true
 	}
 	layout.Decimals = min(layout.Decimals, sheet.Decimals(layout))
 	return layout, err
@@ -230,6 +233,7 @@ type rollView struct {
 	Ignored     []string    `json:"ignored_columns"`
 	Skipped     []int       `json:"skipped_rows,omitempty"`
 	Hidden      []int       `json:"skipped_hidden_rows,omitempty"`
+	AddedUp     int         `json:"added_up_rows,omitempty"`
 	NoAddress   int         `json:"without_address"`
 	Distinctive int         `json:"distinctive_weights"`
 	Roll        roll.Roll   `json:"-"`
@@ -346,6 +350,9 @@ func (v rollView) writeSummary(w io.Writer) {
 	}
 	if len(v.Skipped) > 0 {
 		fmt.Fprintf(w, "Left out, and given no pass: %s, which \"roll check\" lists without --skip-bad-rows.\n", display.Count(len(v.Skipped), "row"))
+	}
+	if v.AddedUp > 0 {
+		fmt.Fprintf(w, "Added to the weight of an earlier row with the same address: %s.\n", display.Count(v.AddedUp, "row"))
 	}
 	if len(v.Hidden) > 0 {
 		fmt.Fprintf(w, "Hidden, and given no pass: %s.\n", display.Count(len(v.Hidden), "row"))

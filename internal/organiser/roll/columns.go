@@ -16,6 +16,8 @@ type Columns struct {
 	RoundWeights uint8 `json:"round_weights,omitempty"`
 	// RoundDecimals is how many the weights were rounded to, if they were.
 	RoundDecimals *uint32 `json:"round_decimals,omitempty"`
+	// DecimalMark is the one that was stated, if any.
+	DecimalMark Mark `json:"decimal_mark,omitempty"`
 }
 
 // Columns has no headings if the sheet has none.

@@ -22,96 +22,44 @@ var number = regexp.MustCompile(`^(\d+|\d{1,3}(?:[ '’]\d{3})+)(?:([.,])(\d{1,3
 var inThousands = regexp.MustCompile(`^([1-9]\d{0,2}(?:(?:,\d{3})+|(?:\.\d{3})+))([.,]\d+)?$`)
 
 // Decimals returns how many it takes to hold every weight as it is written, which may be above [MaxDecimals].
-func (s *Sheet) Decimals(layout Layout) count.Decimals {
-	most, _ := s.fractions(layout)
+func (s *Sheet) Decimals(layout Layout) (most count.Decimals) {
+	for _, row := range s.body(layout) {
+		if isDigits(row.Cell(layout.Weight)) {
+			continue
+		}
+		text, _ := layout.weightIn(row)
+		if match := number.FindStringSubmatch(text); match != nil {
+			most = max(most, count.Decimals(len(strings.TrimRight(match[3], "0"))))
+		}
+	}
 	return most
 }
 
-// fractions also returns the decimal mark, if the weights show it, as 0.75 does and 1.200 does not. Whoever writes
-// 1,5 does not pad 12 to 12,000, so a few of the first kind say nothing of many of the second.
-// A few weights may also be mistyped, as 1234,567 may. One is outweighed by one sign of thousands, and a few by two signs:
-// padded weights, whole ones such as 350, and a mark that is unusual in such a file.
-func (s *Sheet) fractions(layout Layout) (most count.Decimals, mark Mark) {
-	showing, ruledOut := map[Mark]int{}, map[Mark]bool{}
-	var doubtful, padded, withThree int
-	var isSure, padsToThree, hasTenths bool
+// isDigits is true of nearly every weight, and spares it the patterns.
+func isDigits(text string) bool { return strings.Trim(text, "0123456789") == "" }
+
+// MarkDoubt returns one doubt for all the weights such as 1,200, if there are any and the layout has no mark. No other
+// row is evidence, since one mistyped weight would then multiply or divide the rest by a thousand.
+func (s *Sheet) MarkDoubt(layout Layout) (doubt Problems) {
+	var unclear []Row
 	for _, row := range s.body(layout) {
-		if strings.Trim(row.Cell(layout.Weight), "0123456789") == "" {
-			continue
-		}
-		text, known := layout.weightIn(row)
-		match := number.FindStringSubmatch(text)
-		if match == nil {
-			continue
-		}
-		decimals := count.Decimals(len(strings.TrimRight(match[3], "0")))
-		switch most = max(most, decimals); {
-		case row.numbers.has(layout.Weight):
-		case known != "": // beside 1,200,000, the comma of 1,200 is no decimal one
-			ruledOut[known.other()] = true
-		case thousandsOrDecimals.MatchString(text):
-			if doubtful++; decimals < 3 {
-				padded++
-			}
-		case decimals > 0:
-			mark = Mark(match[2])
-			showing[mark]++
-			switch len(match[3]) {
-			case 1: // which takes two slips to make of thousands
-				hasTenths = true
-			case 3:
-				withThree++
-			}
-			if match[1] == "0" || notDigits.MatchString(match[1]) { // which no slip makes of thousands
-				isSure, padsToThree = true, padsToThree || len(match[3]) == 3
-			}
+		if layout.isUnclear(row) {
+			unclear = append(unclear, row)
 		}
 	}
-	if len(showing) == 0 && layout.ExpectsThousandths {
-		mark, padsToThree = s.localMark(layout), true
+	if unclear != nil {
+		doubt.add(unclear[0].Number, "", "the weight %q could be thousands or decimals%s", unclear[0].Cell(layout.Weight), andOthers(len(unclear)))
+		doubt[0].Doubt = UnclearMark
 	}
-	var mayBeMistyped bool
-	if shown := showing[mark]; shown > 0 && shown <= doubtful && !isSure {
-		signs := min(padded, 1)
-		if s.wholesSuggestThousands(layout) {
-			signs++
-		}
-		if !hasTenths && mark != cmp.Or(markBySeparator[s.Separator], Point) {
-			signs++
-		}
-		isLone, areFew := shown == 1 && doubtful > 1, shown <= max(3, doubtful/20)
-		mayBeMistyped = (isLone && signs > 0) || (areFew && signs > 1)
-		padsToThree = signs == 1 && 2*withThree >= padded // as in a column with three fixed decimals
-	}
-	if len(showing) > 1 || ruledOut[mark] || mayBeMistyped || (showing[mark] < padded && !padsToThree) {
-		return most, ""
-	}
-	return most, mark
+	return doubt
 }
 
-// markBySeparator has the decimal mark of the spreadsheets that write each separator.
-var markBySeparator = map[string]Mark{",": Point, ";": Comma}
-
-// localMark is that of this file's separator. There is none if the whole weights suggest thousands.
-func (s *Sheet) localMark(layout Layout) Mark {
-	if s.wholesSuggestThousands(layout) {
-		return ""
+func (l Layout) isUnclear(row Row) bool {
+	if isDigits(row.Cell(l.Weight)) {
+		return false
 	}
-	return markBySeparator[s.Separator]
-}
-
-// wholesSuggestThousands is true of 350 beside 1.234, 50 beside 1.200, and 5 beside 1.000.
-func (s *Sheet) wholesSuggestThousands(layout Layout) bool {
-	var digits, zeros int
-	for _, row := range s.body(layout) {
-		switch text := inDigits(row.Cell(layout.Weight)); {
-		case thousandsOrDecimals.MatchString(text):
-			zeros = max(zeros, len(text)-len(strings.TrimRight(text, "0")))
-		case len(text) <= 3 && !notDigits.MatchString(text):
-			digits = max(digits, len(text))
-		}
-	}
-	return digits == 3 || digits+zeros > 3
+	text, known := l.weightIn(row)
+	return known == "" && thousandsOrDecimals.MatchString(text)
 }
 
 // A Mark stands between a number's whole part and its decimals.

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/quorumglass/quorumglass/internal/count"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
@@ -16,8 +15,9 @@ func TestWeightsWithDecimals(t *testing.T) {
 		layout  roll.Layout
 		want    string
 	}{
-		{"0.7516 1.200 3", roll.Layout{Decimals: 4}, "[0.7516 1.2 3]"},
-		{"1,5 1,200 1'000,25", roll.Layout{Decimals: 2}, "[1.5 1.2 1000.25]"},
+		{"0.7516 1.2 3", roll.Layout{Decimals: 4}, "[0.7516 1.2 3]"},
+		{"0.7516 1.200 3", roll.Layout{Decimals: 4, Mark: roll.Point}, "[0.7516 1.2 3]"},
+		{"1,5 1,200 1'000,25", roll.Layout{Decimals: 2, Mark: roll.Comma}, "[1.5 1.2 1000.25]"},
 		{"1.5 1,200", roll.Layout{Decimals: 3, Round: true}, "thousands or decimals"},
 		{"1.234 2.00 7", roll.Layout{Decimals: 3}, "thousands or decimals"},
 		{"1.234 2.00 7", roll.Layout{Decimals: 3, Mark: roll.Point}, "[1.234 2 7]"},
@@ -25,13 +25,13 @@ func TestWeightsWithDecimals(t *testing.T) {
 		{"12,000 1,200 350", roll.Layout{Decimals: 4, Mark: roll.Point}, "[12000 1200 350]"},
 		{"12,000 1,200 350", roll.Layout{Decimals: 4, Mark: roll.Comma}, "[12 1.2 350]"},
 		{"12,000 1,200 1,5", roll.Layout{Decimals: 4}, "thousands or decimals"},
-		{"12,000 1,200 0,500", roll.Layout{Decimals: 4}, "[12 1.2 0.5]"},
+		{"12,000 1,200 0,500", roll.Layout{Decimals: 4, Mark: roll.Comma}, "[12 1.2 0.5]"},
 		{"25,000 25,000 350 1234,567", roll.Layout{Decimals: 3}, "thousands or decimals"},
 		{"25,000 25,000 12,000 1234,567 2345,678", roll.Layout{Decimals: 3}, "thousands or decimals"},
 		{"12.345 7.891 12.000 350 1.20", roll.Layout{Decimals: 3}, "thousands or decimals"},
-		{"12.345 7.891 1.25 3.5", roll.Layout{Decimals: 3}, "[12.345 7.891 1.25 3.5]"},
-		{"12.345 7.891 0.5", roll.Layout{Decimals: 3}, "[12.345 7.891 0.5]"},
-		{"25,000 12,000 1'234,567", roll.Layout{Decimals: 3}, "[25 12 1234.567]"},
+		{"12.345 7.891 1.25 3.5", roll.Layout{Decimals: 3, Mark: roll.Point}, "[12.345 7.891 1.25 3.5]"},
+		{"12.345 7.891 0.5", roll.Layout{Decimals: 3, Mark: roll.Point}, "[12.345 7.891 0.5]"},
+		{"25,000 12,000 1'234,567", roll.Layout{Decimals: 3, Mark: roll.Comma}, "[25 12 1234.567]"},
 		{"12,000 1,5", roll.Layout{Decimals: 4, Mark: roll.Point}, "does not have the decimal mark"},
 		{"0.125 1.9949", roll.Layout{Decimals: 2}, "more than 2 decimals"},
 		{"0.125 1.9949", roll.Layout{Decimals: 2, Round: true}, "[0.13 1.99]"},
@@ -73,16 +73,20 @@ func readWithNoFlag(t *testing.T, separator, weights string) string {
 	return fmt.Sprint(read, err)
 }
 
-func TestPlainDecimalsAreToldFromMistypedThousands(t *testing.T) {
+func TestNoRowSettlesTheDecimalMarkOfAnother(t *testing.T) {
 	const unclear = "thousands or decimals"
 	for _, test := range []struct{ separator, weights, want string }{
-		{",", "12.5 33.333 33.333 20.834", "[12.5 33.333 33.333 20.834]"},
-		{";", "12.5 33.333 20.834", "[12.5 33.333 20.834]"},
-		{"\t", "12,5 33,333 20,834", "[12.5 33.333 20.834]"},
-		{",", "1.25 1.125 2.375 3 4", "[1.25 1.125 2.375 3 4]"},
-		{";", "1,125 1,375 1,25", "[1.125 1.375 1.25]"},
-		{",", "12.5 3.25 33.333 20.834 1.125 120", "[12.5 3.25 33.333 20.834 1.125 120]"},
-		{",", "1234.567 2500.125 10.500 20.000 35.250 100.000", "[1234.567 2500.125 10.5 20 35.25 100]"},
+		{",", "12.5 33.333 33.333 20.834", unclear},
+		{";", "12.5 33.333 20.834", unclear},
+		{"\t", "12,5 33,333 20,834", unclear},
+		{",", "1.25 1.125 2.375 3 4", unclear},
+		{";", "1,125 1,375 1,25", unclear},
+		{",", "12.5 3.25 33.333 20.834 1.125 120", unclear},
+		{",", "1234.567 2500.125 10.500 20.000 35.250 100.000", unclear},
+		{",", "12.345 7.891 23.456 1.23 4.56", unclear},
+		{",", "0.75 1.200", unclear},
+		{",", "1,200 2,400 350 3,600", `row 2: the weight "1,200" could be thousands or decimals (the first of 3 such rows)`},
+		{",", "0.125 1234.567 1.5 1,200.5 1,200,000", "[0.125 1234.567 1.5 1200.5 1200000]"},
 		{",", "25,000 25,000 350 1234,567", unclear},
 		{";", "25,000 25,000 1234,567", unclear},
 		{",", "25.000 25.000 1234.567", unclear},
@@ -95,18 +99,8 @@ func TestPlainDecimalsAreToldFromMistypedThousands(t *testing.T) {
 		{",", "12.345 7.891 12.000 350 1.20 3.40", unclear},
 		{",", "25.000 25.000 25.000 25.000 25.000 1234.567 2345.678", unclear},
 	} {
-		if got := readWithNoFlag(t, test.separator, test.weights); !strings.Contains(got, test.want) {
+		if got := readWithNoFlag(t, test.separator, test.weights); !strings.Contains(got, test.want) || strings.Contains(got, " more)") {
 			t.Errorf("%s between %q gives %s, want %s", test.weights, test.separator, got, test.want)
 		}
-	}
-}
-
-func TestBugMistypedThousandsThatLookLikeDecimalsDivideTheRest(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	// The last two have each lost a digit.
-	if got := readWithNoFlag(t, ",", "12.345 7.891 23.456 1.23 4.56"); strings.HasPrefix(got, "[12.345 ") {
-		t.Errorf("12,345 shares and the rest are read as %s", got)
 	}
 }

@@ -36,6 +36,8 @@ type Decisions struct {
 	WeightChosen bool `yaml:"-" json:"weight_chosen,omitempty"`
 	// DecimalMark says whether 1.200 and 1,200 have decimals or thousands.
 	DecimalMark Mark `yaml:"decimal-mark,omitempty" json:"decimal_mark,omitempty"`
+	// AddUpWeights says that the rows of one address are one voter's holdings.
+	AddUpWeights bool `yaml:"add-up-weights,omitempty" json:"add_up_weights,omitempty"`
 	// NoTotals says that rows which may be totals are voters.
 	NoTotals bool `yaml:"no-totals,omitempty" json:"no_totals,omitempty"`
 	// GroupsAsWritten makes a group of each spelling.

@@ -25,11 +25,13 @@ type Layout struct {
 	// Decimals is how many the weights are read with. One that has more is refused, unless Round is set.
 	Decimals count.Decimals `json:"-"`
 	Round    bool           `json:"-"`
-	// Mark is the weights' decimal mark, or empty if they must show it themselves.
+	// Mark is the weights' decimal mark, or empty if the organiser has not stated it.
 	Mark Mark `json:"-"`
-	// ExpectsThousandths says that the organiser has asked for three decimals or more.
-	ExpectsThousandths bool `json:"-"`
+	// AddUp makes one voter of the rows of one address, if there is a column of weights.
+	AddUp bool `json:"-"`
 }
+
+func (l Layout) addsUp() bool { return l.AddUp && l.Weight != 0 }
 
 // Groups returns the column of each breakdown.
 func (l Layout) Groups() []int { return given(append([]int{l.Group}, l.MoreGroups...)) }

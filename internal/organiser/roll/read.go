@@ -1,7 +1,6 @@
 package roll
 
 import (
-	"cmp"
 	"math"
 	"net/mail"
 	"regexp"
@@ -36,13 +35,12 @@ func (s *Sheet) Read(layout Layout) (Roll, error) {
 	if len(rows) == 0 {
 		return nil, refuse(0, "list one voter in each row", "it has no voters")
 	}
-	r := reading{sheet: s, layout: layout, rowOf: map[string]int{}, groups: map[string]bool{}}
+	r := reading{sheet: s, layout: layout, rowOf: map[string]int{}, groups: map[string]bool{}, placeOf: map[string]int{}}
 	r.ragged = slices.ContainsFunc(rows, func(row Row) bool { return len(row.Cells) != len(rows[0].Cells) })
 	r.shortest = len(slices.MinFunc(rows, func(a, b Row) int { return len(a.Cells) - len(b.Cells) }).Cells)
-	_, r.mark = s.fractions(layout)
-	voters := make(Roll, len(rows))
-	for i, row := range rows {
-		voters[i] = r.voter(row)
+	r.voters = make(Roll, 0, len(rows))
+	for _, row := range rows {
+		r.take(row)
 		if len(r.problems) > maxProblems {
 			return nil, refuse(0, "see that the right columns are chosen", "it has over %d problems, and the first is in %s", maxProblems, r.problems[0])
 		}
@@ -50,11 +48,15 @@ func (s *Sheet) Read(layout Layout) (Roll, error) {
 			return nil, refuse(0, "see that the right column is chosen for the group", "it has over %d groups", maxGroups)
 		}
 	}
-	if r.problems != nil {
-		return nil, r.problems
+	if problems := append(s.MarkDoubt(layout), r.problems...); problems != nil {
+		slices.SortStableFunc(problems, func(a, b Problem) int { return a.Row - b.Row })
+		return nil, problems
 	}
-	return voters, nil
+	return r.voters, nil
 }
+
+// Size is how many rows are below the header.
+func (s *Sheet) Size(layout Layout) int { return len(s.body(layout)) }
 
 type reading struct {
 	sheet    *Sheet
@@ -65,7 +67,33 @@ type reading struct {
 	problems Problems
 	rowOf    map[string]int // by a voter's key
 	groups   map[string]bool
-	mark     Mark // that the weights show to be the decimal one
+	voters   Roll
+	placeOf  map[string]int // among the voters, if weights are added up
+}
+
+// take adds a row's voter, or else its weight to the voter who has its address.
+func (r *reading) take(row Row) {
+	earlier := len(r.problems)
+	v := r.voter(row)
+	if len(r.problems) == earlier && r.layout.addsUp() && v.Email != "" {
+		if place, repeated := r.placeOf[v.looseKey()]; repeated {
+			r.addUp(&r.voters[place], v)
+			return
+		}
+		r.placeOf[v.looseKey()] = len(r.voters)
+	}
+	r.voters = append(r.voters, v)
+}
+
+func (r *reading) addUp(first *Voter, v Voter) {
+	switch {
+	case groupKey(v.Group) != groupKey(first.Group):
+		r.problems.add(v.Row, "give the rows one group, or an address each", "its weight cannot be added to that of row %d, which has the same address and another group", first.Row)
+	case first.Weight+v.Weight > MaxWeight:
+		r.problems.add(v.Row, "divide all the weights by 10 or 100", "the weights of %s add up to more than the limit of %s", v.Email, count.Format(uint64(MaxWeight), r.layout.Decimals))
+	default:
+		first.Weight += v.Weight
+	}
 }
 
 func (r *reading) voter(row Row) Voter {
@@ -157,8 +185,13 @@ func (r *reading) checkIdentity(v Voter) {
 		r.problems.add(v.Row, "write one address, such as ann@example.org, and nothing else", "%q is not an email address", v.Email)
 	case r.sheet.Encoding == Windows1252 && strings.ContainsFunc(v.Email, func(c rune) bool { return c > unicode.MaxASCII }):
 		r.problems.add(v.Row, saveAsCSV, "the file is not Unicode, so the letters of %q are a guess", v.Email)
+	case repeated && v.Email != "" && r.layout.addsUp():
 	case repeated && v.Email != "":
-		r.problems.add(v.Row, "delete one of the rows, or give each voter an address of their own", "%s is also in row %d", v.Email, earlier)
+		fix := "delete one of the rows, or give each voter an address of their own"
+		if r.layout.Weight != 0 {
+			fix = "if one voter has several holdings, add their weights up, as with --add-up-weights; or else " + fix
+		}
+		r.problems.add(v.Row, fix, "%s is also in row %d", v.Email, earlier)
 		r.problems[len(r.problems)-1].Repeat = true
 	case repeated:
 		r.problems.add(v.Row, "delete one of the rows, or tell the two apart by name or address", "%q is also in row %d", v.Name, earlier)
@@ -211,8 +244,7 @@ func (r *reading) weight(from Row) uint64 {
 	case text == "":
 		r.problems.add(row, "give every voter a weight, or leave the column out", "the weight is missing")
 		return 0
-	case thousandsOrDecimals.MatchString(text) && Mark(match[2]) != cmp.Or(known, r.mark):
-		r.doubtMark(row, "format the column with no thousands separator, or say which is the decimal mark, as with --decimal-mark point", "the weight %q could be thousands or decimals", text)
+	case r.layout.isUnclear(from): // which Read reports once for all such rows
 		return 0
 	case scientific.MatchString(text):
 		r.problems.add(row, "format the column as whole numbers, and save it again", "the weight %q has lost digits, or is not a whole number", text)
@@ -221,7 +253,8 @@ func (r *reading) weight(from Row) uint64 {
 		r.problems.add(row, "write it in digits alone, such as 1200 or 0.75", "the weight %q is not a plain number", text)
 		return 0
 	case match == nil, match[2] != "" && known != "" && Mark(match[2]) != known:
-		r.doubtMark(row, "write all the weights with one decimal mark", "the weight %q does not have the decimal mark %q", text, known)
+		r.problems.add(row, "write all the weights with one decimal mark, or choose the other", "the weight %q does not have the decimal mark %q", text, known)
+		r.problems[len(r.problems)-1].Doubt = UnclearMark
 		return 0
 	}
 	weight, exact, err := unitsOf(match, r.layout.Decimals)
@@ -236,9 +269,4 @@ func (r *reading) weight(from Row) uint64 {
 		r.problems.add(row, "delete the row of someone who has no vote", "the weight is 0")
 	}
 	return weight
-}
-
-func (r *reading) doubtMark(row int, fix, format string, args ...any) {
-	r.problems.add(row, fix, format, args...)
-	r.problems[len(r.problems)-1].Doubt = UnclearMark
 }

@@ -110,7 +110,7 @@ var refused = []struct {
 	{text: "name,email;weight\n", rows: []int{1}, says: "separates"},
 	{text: "email,Email,name\na@x.org,b@x.org,Ann", rows: []int{1}, says: "could both be"},
 	{text: "name,age\nAnn,3", choice: roll.Choice{Weight: "shares"}, rows: []int{1}, says: `no column "shares"`},
-	{text: "name;weight\nAnn;1.000\nBob;1,000\nCy;12,500\n", rows: []int{2, 3, 4}, says: "thousands or decimals"},
+	{text: "name;weight\nAnn;1.000\nBob;1,000\nCy;12,500\n", rows: []int{2}, says: "thousands or decimals"},
 	{text: "name;weight\nA;1,5\nB;0\nC;\nD;-1\nE;1E+06\nF;5%\nG;99999999999999999999\n", rows: []int{2, 3, 4, 5, 6, 7, 8}, says: "more than 0 decimals"},
 	{text: "name,weight\nAnn,1,000\n", rows: []int{2}, says: "3 cells"},
 	{text: "name\nBig,10\n", rows: []int{2}, says: "2 cells"},

@@ -70,15 +70,16 @@ func TestStrayQuotesSwallowNoRowOfAnyWidth(t *testing.T) {
 	}
 }
 
-func TestThreeDecimalsAreReadOnlyWhereNothingSuggestsThousands(t *testing.T) {
+func TestThreeDecimalsAreReadOnlyByAStatedMark(t *testing.T) {
 	const unclear = "thousands or decimals"
 	for _, test := range []struct {
 		separator, weights string
 		mark               roll.Mark
 		want               string
 	}{
-		{",", "1.250 2.500 1", "", "[1250 2500 1000]"},
-		{";", "12,345 20 67,655", "", "[12345 20000 67655]"},
+		{",", "1.250 2.500 1", "", unclear},
+		{",", "1.250 2.500 1", roll.Point, "[1250 2500 1000]"},
+		{";", "12,345 20 67,655", roll.Comma, "[12345 20000 67655]"},
 		{",", "1,250 2,500 1", "", unclear},
 		{";", "1.250 2.500 1", "", unclear},
 		{"\t", "1.250 2.500 1", "", unclear},
@@ -99,7 +100,7 @@ func TestThreeDecimalsAreReadOnlyWhereNothingSuggestsThousands(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		voters, err := sheet.Read(roll.Layout{Header: true, Name: 1, Weight: 2, Decimals: 3, Mark: test.mark, ExpectsThousandths: true})
+		voters, err := sheet.Read(roll.Layout{Header: true, Name: 1, Weight: 2, Decimals: 3, Mark: test.mark})
 		var weights []uint64
 		for _, v := range voters {
 			weights = append(weights, v.Weight)

@@ -44,6 +44,7 @@ export async function importTab(context) {
   const draw = (found) => {
     const focus = document.activeElement?.id;
     rounding.hidden = decimals.hidden = mark.hidden = !reading.layout.weight;
+    mark.querySelector("select").value = String(reading.decimal_mark);
     fill(moreGroups, (reading.layout.group > 0 || reading.layout.more_groups?.length > 0) && furtherBreakdowns(reading.layout, columns, apply));
     fill(sample, sampleTable(found.top, reading));
     const isReady = !found.faults && !found.doubts && (found.distinctive === 0 || plan.votes_may_show);
@@ -69,7 +70,7 @@ export async function importTab(context) {
   const [layout, edit] = [editing(reading.layout, "column", chosen), editing(reading, "reading", apply)];
   const rounding = edit.choice("round_weights", "Round the weights", [[0, "No"], [2, "To two digits"], [1, "To one digit"]], "Makes voters harder to tell apart.");
   const decimals = edit.choice("weight_decimals", "Decimals in weights", [[undefined, "As written, up to 2"], ...[0, 1, 2, 3, 4, 5, 6].map((places) => [places, String(places)])], "With more, weights tell voters apart.");
-  const mark = edit.choice("decimal_mark", "Decimal mark", [[undefined, "As the weights show"], ["point", "A point: 1,200 is 1200"], ["comma", "A comma: 1.200 is 1200"]]);
+  const mark = edit.choice("decimal_mark", "Decimal mark", [[undefined, "Not stated"], ["point", "A point: 1,200 is 1200"], ["comma", "A comma: 1.200 is 1200"]]);
   const moreGroups = h("div.fields");
   draw(first);
   return [
@@ -115,6 +116,7 @@ function findings(found, reading, apply) {
   const whole = faults.find(({ row }) => row.Number === 0);
   const leftOut = found.left_out ?? [];
   if (whole) return [notice("warn", whole.what), leftOut.length > 0 && leftOutCard(leftOut, reading, apply)];
+  if (found.doubts?.some(({ doubt }) => doubt === "unclear_mark")) return doubtsCard(found.doubts, reading, apply);
   const undecide = () => {
     for (const key of decisions) delete reading[key];
     return apply();
@@ -127,7 +129,7 @@ function findings(found, reading, apply) {
       ["No address", number(found.no_address), "they can have a letter"],
       ["Left out", number(leftOut.length), "they get no link"],
     ),
-    repeats.length > 0 && faultCard("repeats", count(repeats.length, "duplicate"), "If one is left out, its voter keeps the earlier row.", repeats, reading, apply),
+    repeats.length > 0 && repeatsCard(repeats, reading, apply),
     others.length > 0 && faultCard("faults", `${count(others.length, "row")} to mend`, "Correct a row here, or empty its address to send a letter instead.", others, reading, apply),
     found.doubts && doubtsCard(found.doubts, reading, apply),
     decisions.some((key) => reading[key]) && h("div.actions", button("undecide", ".slight", "Undo my decisions about this file", undecide)),
@@ -142,13 +144,14 @@ const answers = {
   unclear_top: ["If that is wrong, change “The first row has headings”.", ["That is right", "header_chosen", true]],
   other_sheets: ["If it has, move them to the first sheet, and choose the file again.", ["Only the first sheet has voters", "first_sheet", true]],
   hidden_rows: ["", ["Leave hidden rows out", "hidden_rows", "skip"], ["They are voters", "hidden_rows", "keep"]],
+  unclear_mark: ["Which is the decimal mark?", ["A point: 1,200 is 1200, and 1.200 is 1.2", "decimal_mark", "point"], ["A comma: 1.200 is 1200, and 1,200 is 1.2", "decimal_mark", "comma"]],
   unread_numbers: ["If they are, choose that column under Weight.", ["They are not weights", "weight_chosen", true]],
   may_be_totals: ["If so, delete it from the file, and choose that again.", ["No row is one of totals", "no_totals", true]],
   similar_groups: ["If so, merge them under Groups.", ["Each spelling is a group of its own", "groups_as_written", true]],
   same_mailbox: ["", ["They are different people", "different_people", true]],
 };
 
-const decisions = Object.values(answers).map(([, [, key]]) => key);
+const decisions = [...Object.values(answers).map(([, [, key]]) => key), "add_up_weights"];
 
 /**
  * @param {{ doubt: string, row?: number, problem: string }[]} doubts
@@ -208,7 +211,18 @@ function groupsCard(groups, breakdowns, reading, apply) {
   ], groups));
 }
 
-function faultCard(id, title, advice, faults, reading, apply) {
+/** With weights, the rows of one address may be one owner's holdings. */
+function repeatsCard(repeats, reading, apply) {
+  if (!reading.layout.weight) return faultCard("repeats", count(repeats.length, "duplicate"), "If one is left out, its voter keeps the earlier row.", repeats, reading, apply);
+  const addUp = button("add-up", ".primary", "Add their weights up", () => {
+    reading.add_up_weights = true;
+    return apply();
+  });
+  const advice = "If one voter has several holdings, add their weights up, and they get one link. A row that is left out loses its weight.";
+  return faultCard("repeats", `${count(repeats.length, "row")} with an earlier row's address`, advice, repeats, reading, apply, addUp);
+}
+
+function faultCard(id, title, advice, faults, reading, apply, offer) {
   const leaveOut = (some) => () => {
     reading.left_out.push(...some.map(({ row }) => row.Number));
     return apply();
@@ -221,7 +235,7 @@ function faultCard(id, title, advice, faults, reading, apply) {
     return h("input", { id: `cell-${row.Number}-${column}`, value: row.Cells[column - 1], "aria-label": `${heading} in row ${row.Number}`, onchange });
   }, ".mending"];
   const { email, name, weight, group, more_groups = [] } = reading.layout;
-  return card(title, button(`leave-out-${id}`, "", `Leave out ${faults.length > 1 ? `all ${number(faults.length)}` : "this row"}`, leaveOut(faults)),
+  return card(title, h("div.actions", offer, button(`leave-out-${id}`, "", `Leave out ${faults.length > 1 ? `all ${number(faults.length)}` : "this row"}`, leaveOut(faults))),
     h("p.muted.small", advice, faults.length > shownRows && ` These are the first ${shownRows}.`),
     scrolls(title, table(title, [
       ["Row", ({ row }) => row.Number, ".id"],
