@@ -6,8 +6,9 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
-	"github.com/quorumglass/quorumglass/internal/node/ledger/verify"
+	"github.com/quorumglass/quorumglass/internal/net/verify"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+	"github.com/quorumglass/quorumglass/internal/protocol/turnstile"
 )
 
 // contribute takes a member's dealing, anchor or share.
@@ -19,13 +20,14 @@ func (n *node) contribute(ctx context.Context, w *rulespb.Write, attachment []by
 		if err := paused(n.limits.falsehoods, w.Signer, "proofs that fail"); err != nil {
 			return nil, err
 		}
-		claim, err := n.claimOf(w)
+		record, err := n.state.Job(turnstile.RoundOf(w.Write).Job)
 		if err != nil {
 			return nil, err
 		}
-		wait := n.turnstile.enter(claim)
+		claim := turnstile.ClaimOf(record, w.Signer, w.Write)
+		wait := n.turnstile.Enter(claim)
 		if wait == nil {
-			defer n.turnstile.leave(claim)
+			defer n.turnstile.Leave(claim)
 			return n.attestAndCommit(ctx, w, attachment)
 		}
 		select {
@@ -34,44 +36,6 @@ func (n *node) contribute(ctx context.Context, w *rulespb.Write, attachment []by
 			return nil, ctx.Err()
 		}
 	}
-}
-
-// claimOf describes a contribution that the rules have let pass, so that its
-// job has reached the stage and its signer is a member.
-func (n *node) claimOf(w *rulespb.Write) (claim, error) {
-	c := claim{round: roundOf(w.Write), operator: string(w.Signer)}
-	record, err := n.state.Job(c.job)
-	if err != nil {
-		return c, err
-	}
-	c.threshold, c.member = int(record.Spec().Threshold), record.MemberNumber(w.Signer)
-	switch c.stage {
-	case api.Stage_STAGE_KEYGEN:
-		c.accepted = membersOf(record.Dealings)
-	case api.Stage_STAGE_VOTING:
-		c.accepted, c.threshold = membersOf(record.Anchors), len(record.Drawn.Committee)
-	default:
-		c.accepted = membersOf(record.Shares)
-	}
-	return c, nil
-}
-
-func roundOf(w *api.Write) round {
-	switch {
-	case w.GetDeal() != nil:
-		return round{w.GetDeal().Job, api.Stage_STAGE_KEYGEN}
-	case w.GetSetAnchor() != nil:
-		return round{w.GetSetAnchor().Job, api.Stage_STAGE_VOTING}
-	}
-	return round{w.GetGiveShare().GetJob(), api.Stage_STAGE_DECRYPTING}
-}
-
-func membersOf[W interface{ GetMember() uint32 }](work []W) []int {
-	members := make([]int, len(work))
-	for i, w := range work {
-		members[i] = int(w.GetMember())
-	}
-	return members
 }
 
 func (n *node) proofOf(ctx context.Context, record *api.Job, member int, w *api.Write, attachment []byte) (verify.Proof, error) {
@@ -91,17 +55,17 @@ var errMovedOn = api.Refuse(api.Reason_REASON_UNAVAILABLE, "the job has just cha
 // verify checks a contribution's proof. By the time a processor is free, the job
 // may have all that it needs from other replicas; then it returns errMovedOn.
 func (n *node) verify(ctx context.Context, w *rulespb.Write, member int, proof verify.Proof) error {
-	r := roundOf(w.Write)
+	r := turnstile.RoundOf(w.Write)
 	return n.verifier.InTurn(ctx, proof, func() error {
-		if n.state.Hub().Open(r.job).Job.GetStage() != r.stage {
+		if n.state.Hub().Open(r.Job).Job.GetStage() != r.Stage {
 			n.metrics.spared.Inc()
 			return errMovedOn
 		}
 		err := proof.Check()
 		if err != nil {
-			n.turnstile.distrust(string(w.Signer))
+			n.turnstile.Distrust(string(w.Signer))
 			n.limits.falsehoods.Spend(limit.Key(w.Signer), 1)
-			n.log.Warn("refused a proof", "job", r.job, "stage", r.stage.Name(), "member", member, "error", err)
+			n.log.Warn("refused a proof", "job", r.Job, "stage", r.Stage.Name(), "member", member, "error", err)
 		}
 		return err
 	})

@@ -19,6 +19,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/ledger/home"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/turnstile"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -200,7 +201,7 @@ func TestRacingDealings(t *testing.T) {
 			_, verdicts[i] = c.client.Submit(c.at(i%replicas), requests[i%7])
 			return nil
 		})
-		taken := membersOf(p.fetchKey().job.Keyed.Dealings)
+		taken := turnstile.MembersOf(p.fetchKey().job.Keyed.Dealings)
 		for i, err := range verdicts {
 			want := api.Reason_REASON_TOO_LATE
 			if slices.Contains(taken, i%7+1) {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
+	"github.com/quorumglass/quorumglass/internal/net/verify"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/state"
-	"github.com/quorumglass/quorumglass/internal/node/ledger/verify"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/sys/cache"
 )

@@ -1,5 +1,5 @@
 // Package verify checks the dealings, anchors, shares and certificates that reach a
-// replica, on a work pool and before they are proposed. It keeps what the checks
+// node, on a work pool and before they are taken. It keeps what the checks
 // of one job have in common. Its verdicts are refusals, ready to be sent.
 package verify
 

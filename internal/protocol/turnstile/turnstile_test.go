@@ -1,4 +1,4 @@
-package ledger
+package turnstile
 
 import (
 	"fmt"
@@ -6,13 +6,13 @@ import (
 )
 
 func TestTurnstile(t *testing.T) {
-	var gate turnstile
-	by := func(member int, accepted ...int) claim {
-		return claim{round: round{job: 1}, operator: fmt.Sprint(member), member: member, threshold: 3, accepted: accepted}
+	var gate Turnstile
+	by := func(member int, accepted ...int) Claim {
+		return Claim{Round: Round{Job: 1}, operator: fmt.Sprint(member), member: member, threshold: 3, accepted: accepted}
 	}
-	want := func(what string, c claim, passes bool) <-chan struct{} {
+	want := func(what string, c Claim, passes bool) <-chan struct{} {
 		t.Helper()
-		wait := gate.enter(c)
+		wait := gate.Enter(c)
 		if (wait == nil) != passes {
 			t.Fatalf("%s: passes is %v", what, !passes)
 		}
@@ -24,14 +24,14 @@ func TestTurnstile(t *testing.T) {
 	want("a third", by(3, 1), true)
 	wait := want("one more than the job needs", by(4, 1), false)
 
-	gate.distrust("3")
-	gate.leave(by(3))
+	gate.Distrust("3")
+	gate.Leave(by(3))
 	<-wait
 	want("the member whose proof was bad", by(3, 1), true)
 	want("one that need not wait for it", by(4, 1), true)
 	want("one that waits for the honest", by(5, 1), false)
 	for member := 1; member <= 4; member++ {
-		gate.leave(by(member))
+		gate.Leave(by(member))
 	}
 	if len(gate.rounds) != 0 {
 		t.Error("an empty round was kept")
