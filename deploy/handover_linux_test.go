@@ -69,8 +69,8 @@ func (s *site) handOver() (leaver *machine) {
 		s.shell(m.path("handover"), "quorumglass handover sign", "", append(public, "keeper.key", filepath.Join(m.dir, fmt.Sprintf("keeper-%d.key", i+1)))...)
 		must(0, os.Rename(m.path("handover/charter.json"), filepath.Join(s.dir, fmt.Sprintf("charter-%d.json", i+1))))
 	}
-	for range 2 { // it may be repeated
-		find(`(The era has begun)`, s.shell(s.dir, "quorumglass handover submit", "--timeout 5m", public...))
+	for range 2 { // it may be repeated; and it must not wait for a lull, since polls are to close during the pause
+		find(`(The era has begun)`, s.shell(s.dir, "quorumglass handover submit", "--now --timeout 5m", public...))
 	}
 	return leaver
 }
