@@ -71,6 +71,7 @@ func (n *Network) Change(ctx context.Context, b Ballot, replaces []byte) (receip
 }
 
 // ChangeLast replaces a link's last ballot, wherever it was cast. It needs no receipt, and can get its ticket while the ledger is out.
+// If a ballot is counted while it waits, that one may be the later choice. It then stands, and the reason is AlreadyVoted.
 // Unlike [Network.Change], a repeat after a restart is a new change, which would undo any that was made elsewhere since.
 func (n *Network) ChangeLast(ctx context.Context, b Ballot) (receipt []byte, err error) {
 	return n.send(ctx, order{Ballot: b, isChange: true})
@@ -140,15 +141,14 @@ func (n *Network) send(ctx context.Context, o order) (receipt []byte, err error)
 	sent := n.unanswered.find(call)
 	isRepeat := sent.ballot != nil
 	if !isRepeat {
-		now := time.Now()
-		if sent.ballot, sent.confirm, err = n.makeBallot(ctx, pass, o, &sent); err != nil {
+		isFirstTry := sent.firstTried.IsZero()
+		sent.firstTried = cmp.Or(sent.firstTried, time.Now())
+		if err = n.makeBallot(ctx, pass, o, &sent, isFirstTry); err != nil {
 			isCutShort := api.ReasonOf(err).Retryable() || ctx.Err() != nil
 			if movedOn, ok := errors.AsType[*MovedOnError](err); ok {
 				n.unanswered.keep(call, sending{movedOn: movedOn})
-			} else if o.Poll == 0 && isCutShort {
-				n.unanswered.keep(call, sending{firstTried: cmp.Or(sent.firstTried, now), movedOn: sent.movedOn, notice: sent.notice})
-			} else if isCutShort && sent.notice.Salt != "" {
-				n.unanswered.keep(call, sending{notice: sent.notice})
+			} else if isCutShort && (o.Poll == 0 || o.isChange) {
+				n.unanswered.keep(call, sent)
 			} else if sent.movedOn == nil {
 				n.unanswered.forget(call)
 			}
@@ -157,7 +157,7 @@ func (n *Network) send(ctx context.Context, o order) (receipt []byte, err error)
 		sent.tickets = sent.notice.Tickets
 	}
 	keep := func(tickets []string) { sent.tickets = tickets }
-	trace := voting.CastTrace{Tickets: slices.Clone(sent.tickets), Ticketed: keep, Confirm: sent.confirm}
+	trace := voting.CastTrace{Tickets: slices.Clone(sent.tickets), Ticketed: keep, Confirm: sent.confirm, IsProvisional: sent.isProvisional}
 	proof, err := n.voter.Cast(voting.WithCastTrace(ctx, trace), sent.ballot)
 	var replaced bool
 	if err == nil && isRepeat && o.Code != "" {
@@ -186,33 +186,34 @@ func (n *Network) send(ctx context.Context, o order) (receipt []byte, err error)
 	return api.ToJSON(voting.WithStub(proof, sent.ballot), "  ")
 }
 
-func (n *Network) makeBallot(ctx context.Context, pass inner.Pass, o order, earlier *sending) (_ []byte, confirm func(context.Context) error, err error) {
+// makeBallot fills in a sending that has none.
+func (n *Network) makeBallot(ctx context.Context, pass inner.Pass, o order, sent *sending, isFirstTry bool) (err error) {
 	var poll *voting.Poll
 	if o.Poll == 0 {
 		poll, err = n.voter.OpenFor(ctx, pass)
 	} else {
-		poll, err = n.voter.Open(ctx, o.Poll)
+		poll, err = n.voter.OpenToVote(ctx, o.Poll)
 	}
-	if err == nil && earlier.movedOn != nil && earlier.movedOn.Open.Id == poll.Job.Id {
-		err = earlier.movedOn
+	if err == nil && sent.movedOn != nil && sent.movedOn.Open.Id == poll.Job.Id {
+		err = sent.movedOn
 	}
-	if err == nil && !earlier.firstTried.IsZero() {
-		err = n.voter.CheckMeant(ctx, poll, earlier.firstTried)
+	if err == nil && o.Poll == 0 && !isFirstTry {
+		err = n.voter.CheckMeant(ctx, poll, sent.firstTried)
 	}
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
 	if err := n.organiser.CheckOpened(ctx, poll.Job); err != nil {
-		return nil, nil, err
+		return err
 	}
-	made, err := n.encrypt(ctx, poll, pass, o, &earlier.notice)
-	if err != nil {
-		return nil, nil, err
+	made, err := n.encrypt(ctx, poll, pass, o, sent)
+	if err == nil {
+		sent.ballot, sent.confirm, sent.isProvisional = made.Data, n.voter.Confirmation(poll), poll.IsProvisional
 	}
-	return made.Data, n.voter.Confirmation(poll), nil
+	return err
 }
 
-func (n *Network) encrypt(ctx context.Context, poll *voting.Poll, pass inner.Pass, o order, notice *voting.Notice) (*voting.Ballot, error) {
+func (n *Network) encrypt(ctx context.Context, poll *voting.Poll, pass inner.Pass, o order, sent *sending) (*voting.Ballot, error) {
 	answers := make([]voting.Answer, len(o.Answers))
 	for i, answer := range o.Answers {
 		answers[i] = answer
@@ -228,7 +229,7 @@ func (n *Network) encrypt(ctx context.Context, poll *voting.Poll, pass inner.Pas
 		return poll.MakeChangeable(pass, code, answers)
 	}
 	if o.parent == nil {
-		return n.voter.MakeChangeOfLast(ctx, poll, voting.ChangeOfLast{Pass: pass, Code: code, Answers: answers, Notice: notice})
+		return n.voter.MakeChangeOfLast(ctx, poll, voting.ChangeOfLast{Pass: pass, Code: code, Answers: answers, Began: sent.firstTried, Notice: &sent.notice})
 	}
 	parent, err := n.voter.ParentOf(ctx, poll, o.parent)
 	if err != nil {
@@ -251,7 +252,9 @@ type sending struct {
 	notice voting.Notice
 	// confirm is set if its poll was chosen while the ledger was out.
 	confirm func(context.Context) error
-	// firstTried is set in their place if the call named no poll, and ended before it had a ballot.
+	// isProvisional is its poll's.
+	isProvisional bool
+	// firstTried is when the call was first made. It decides which poll was meant, and which ballot a change may replace.
 	firstTried time.Time
 	// movedOn is set in their place once the call has been refused so.
 	movedOn *MovedOnError

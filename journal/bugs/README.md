@@ -36,7 +36,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [What liars can still do, and other leads that now have tests](what-liars-can-still-do.md)
 - [A vote for a motion that ended unseen was counted in another](guess-missed-an-ended-motion.md)
 - [Four waits at gateways and boxes](waits-at-gateways-and-boxes.md)
-- [Of two changes that wait out an outage, the earlier can replace the later](earlier-change-replaces-the-later.md)
+- [Of two changes that waited out an outage, the earlier could replace the later](earlier-change-replaces-the-later.md)
 - [Settings that an open wide poll forbids are reported as unsettled](refused-settings-called-unsettled.md)
 - [A sign-in site that is cut off keeps a dropped gateway](cut-off-sign-in-keeps-a-gateway.md)
 - [A summary of members by address is taken for a second roll](summary-sheet-taken-for-a-roll.md)

@@ -1,14 +1,15 @@
-# Three changes that began just before a close were lost with no warning (open)
+# Three changes that began just before a close were lost with no warning
 
 **Found by.** An independent record of requests, in [the final checks](../final-checks-3-1.md#the-record-of-requests) of 8f6264f1.
 
 **Showed.** Three runs of `vote --change` were started 1.03, 1.18 and 1.46 s before one close. Each ended as `TooLate`, and the result has no warning. No gateway was under a fault.
 
-**Cause.** Most likely the crowded machine. Its disk stalled from 0.9 s before the close, and the three changes were first saved 0.32 s before it, and twice 0.23 s after it. The rig dates a command's change from the start of its process, while the promise goes by when it is sent.
-But the record does not have a command's requests. If a look-up or a notice did reach a gateway in time, that voter should have been counted, or the result should warn. **We cannot rule that out.**
+**Cause.** The command saved its marks, its ballot and a note, with two syncs each, before it sent anything. That machine's disk stalled from 0.9 s before the close, and the three changes were first saved 0.32 s before it, and twice 0.23 s after it. No gateway heard of them in time, so none could warn.
 
-An earlier run of that rig, on overloaded cores, also lost one voter with no warning, who began 1.01 s early.
+We had put it down to the crowded machine and the rig's way of dating a command. But any voter's disk can stall. With each `fsync` held for 0.6 s by `strace`, and a start 1.4 s before the close, version 3.1 got `TooLate`, and its result had the earlier choice and no warning. That run's requests were not recorded, so this shows a sufficient cause and not the only one.
 
-**Fix.** None was tried: it was found after the code was frozen.
+**Fix.** The command writes in the background, in order. If the ballot is not saved within 0.1 s, its stub goes ahead for a ticket, and the upload waits for the disk. A stub cannot be counted, so a crash still leaves no ballot out that the folder lacks. Saving a ticket no longer holds up the casting either. Under the same stall the change was counted.
 
-**Test.** None yet.
+Always sending the stub first would be simpler, but costs every voter a round trip.
+
+**Test.** `TestAStalledDiskKeepsNoVoterFromTheirTicket`

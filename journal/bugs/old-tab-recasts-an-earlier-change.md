@@ -26,12 +26,9 @@
 
 ## Still open
 
-An independent test of this fix found that the notice ends when the page asks. So after a close the seal comes about 3 s later, and a click after 10 s was too late: the voter was told, and the result warned.
-Before the page gave notice, every such change was lost. Holding the notice while the page asks was not tried. `TestBugAChangeAfterAnOlderOneElsewhereNeedsASecondClick` shows that an older change makes it ask.
+The rule of one turn asked again after any older change from elsewhere, and missed a first ballot that came later. It has given way to [a comparison of times](earlier-change-replaces-the-later.md).
 
-By reading, one case still needs no second click. A tab goes on with a change for a link that has not voted, and stays open while that link's first ballot is cast elsewhere with the same code.
-
-The same test showed that this fix brought in the 3 s: without it that change was counted. It saw four more things, which have no test:
+An independent test of the first fix saw four more things, which have no test:
 
 - An old tab casts with no click after *Keep my vote as it is* in another tab.
 - A device that lost a change says so even after another device's change has counted.

@@ -11,7 +11,7 @@ Keeping the answers, or a plain hash, would show the vote to whoever reads the f
 **Cost.** Whoever has both the file and the pass can try every answer. Any way of telling the same command from another allows that.
 
 **Left.** An independent list of the promises counts that as a leak by default. The command itself is the leak: it must give a receipt for the same answers and refuse others, so whoever can run it in that folder can guess.
-Deleting the marks once there is a receipt would end that. But a script that lost the output would then be told that a counted vote was refused. So they stay, readable only by their owner. `TestBugAVotersFolderAndPassShowTheirVote` stands for it.
+Deleting the marks once there is a receipt would end that. But a script that lost the output would then be told that a counted vote was refused. So at first they stayed for good.
 
 **Tried.** Each of these was built, and run against the command's twelve tests of votes and standing links.
 
@@ -23,4 +23,12 @@ Deleting the marks once there is a receipt would end that. But a script that los
 
 No fix keeps both promises. If the same answers get the receipt and others do not, whoever has all that the command reads can run it once for each answer.
 
-**Test.** `go test ./internal/cli -run TestASecondAnswer`.
+**So their life is bounded.** Once a ballot has its verdict, and that has been printed, its marks are keyed anew with a secret in the login's runtime folder, which is in memory. A rerun in that login works as before.
+After it the folder and the pass show nothing, a rerun with answers exits with 3, and one without them gives the receipt. `--change` then makes a new change, where it would have taken the last for a repeat and refused every other.
+
+Deleting them wherever `XDG_RUNTIME_DIR` is unset was the first plan. That is every container and every Mac, so most scripts would have lost their rerun. There the secret lasts until a restart, in `/dev/shm` or the user's temporary folder. Only Windows deletes them.
+A ballot that never gets its verdict keeps its marks, since they are what lets the same command send it.
+
+The shell's history was the worse leak, since it had the answers in plain text, and the pass beside them. On a terminal, `vote` now asks for both.
+
+**Tests.** `go test ./internal/cli/votecmd -run 'TestASecondAnswer|ShowNoVoteAfterTheirLogin|AtATerminal'`.

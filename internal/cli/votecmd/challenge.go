@@ -41,6 +41,7 @@ func (v challengeView) WriteText(w io.Writer) {
 }
 
 func (b *booth) saveChallenge(ctx context.Context) error {
+	b.disk = new(disk)
 	if err := b.choose(ctx); err != nil {
 		return err
 	}

@@ -7,9 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"slices"
-	"strings"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/command"
@@ -17,16 +15,18 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/resultview"
-	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
 
 // A kept ballot cannot be opened, so marks of its answers are kept beside it, by which a second run
 // tells the same answers from others. They are keyed by the pass, which is in none of the files:
-// without it, trying every answer shows nothing (journal/bugs/second-answer-said-counted.md).
+// without it, trying every answer shows nothing. Once the ballot has its verdict, they are locked
+// with a secret that ends with the login (journal/bugs/second-answer-said-counted.md).
 
 // marksPath names the ballot's digest, so that two runs at once cannot leave one's marks with the other's ballot.
-func (b *booth) marksPath(data []byte) string {
-	return b.path(fmt.Sprintf("-%.4x.marks", voting.BallotDigest(data)))
+func (b *booth) marksPath(data []byte) string { return b.marksPathOf(b.turn, data) }
+
+func (b *booth) marksPathOf(turn uint8, data []byte) string {
+	return b.pathOf(turn, fmt.Sprintf("-%.4x.marks", voting.BallotDigest(data)))
 }
 
 func (b *booth) mark(data []byte, answers string) string {
@@ -49,9 +49,8 @@ func (b *booth) meantMark(data []byte, questions []resultview.Question, answers 
 	return b.mark(data, fmt.Sprintf("meant %d", answers))
 }
 
-func (b *booth) keepMarks(made *madeBallot) error {
-	marks := b.typedMark(made.Data) + "\n" + b.meantMark(made.Data, made.questions, made.answers) + "\n"
-	return durable.WriteFile(b.marksPath(made.Data), []byte(marks), 0o600)
+func (b *booth) marksOf(made *madeBallot) []byte {
+	return []byte(b.typedMark(made.Data) + "\n" + b.meantMark(made.Data, made.questions, made.answers) + "\n")
 }
 
 // checkKeptAnswers refuses answers other than those of a kept ballot. Without its marks, they stay unchecked.
@@ -68,12 +67,11 @@ func (b *booth) compareKeptAnswers(ctx context.Context, data []byte) (unchecked 
 	if len(b.args) == 0 {
 		return false, nil
 	}
-	text, err := os.ReadFile(b.marksPath(data))
+	hasMark, err := b.readMarks(b.marksPath(data))
 	if errors.Is(err, fs.ErrNotExist) {
 		return true, nil
 	}
-	marks := strings.Fields(string(text))
-	if err != nil || slices.Contains(marks, b.typedMark(data)) {
+	if err != nil || hasMark(b.typedMark(data)) {
 		return false, err
 	}
 	ctx, cancel := b.Limit(ctx)
@@ -84,7 +82,7 @@ func (b *booth) compareKeptAnswers(ctx context.Context, data []byte) (unchecked 
 	}
 	questions := resultview.Questions(job.Spec())
 	answers, err := parseAnswers(questions, b.args)
-	if err != nil || slices.Contains(marks, b.meantMark(data, questions, answers)) {
+	if err != nil || hasMark(b.meantMark(data, questions, answers)) {
 		return false, err
 	}
 	return false, errOtherAnswers

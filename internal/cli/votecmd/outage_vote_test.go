@@ -153,12 +153,12 @@ func TestAVoterInLineWaitsUntilThePollsDeadline(t *testing.T) {
 		poll := a.Request(spec)
 		made, err := poll.Make(organising.New(a.Client).Issue(a.Treasury, poll.ID, 0, 1), []voting.Answer{{0}})
 		a.must(err)
-		b := booth{Session: &command.Session{JSON: true, Timeout: 5 * time.Second}, client: voting.New(a.Client), dir: t.TempDir(), id: poll.ID}
+		b := booth{Session: &command.Session{JSON: true, Timeout: 5 * time.Second}, client: voting.New(a.Client), dir: t.TempDir(), id: poll.ID, disk: new(disk)}
 		time.Sleep(time.Second)
 		a.Replicas[0].Kill()
 		ctx, cancel := context.WithTimeout(t.Context(), 6*time.Minute)
 		defer cancel()
-		if _, err := b.send(ctx, made.Data); ctx.Err() == nil {
+		if _, err := b.send(ctx, keptBallot{data: made.Data}); ctx.Err() == nil {
 			t.Errorf("it gave up %v after the close: %v", time.Since(poll.Closes), err)
 		}
 	})
@@ -180,10 +180,7 @@ func TestAVoteThatNamesItsPollLeavesAnothersPending(t *testing.T) {
 	})
 }
 
-func TestBugTheEarlierOfTwoChangesInAnOutageReplacesTheLater(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestTheEarlierOfTwoChangesInAnOutageNeverReplacesTheLater(t *testing.T) {
 	inAssembly(t, func(t *testing.T, a assembly) {
 		home := booth{dir: t.TempDir()}
 		a.open(time.Hour, 2)

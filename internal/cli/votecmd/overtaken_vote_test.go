@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -72,5 +73,58 @@ func TestAChangeThatIsRefusedAsOvertakenGivesNoticeBeforeItHasProof(t *testing.T
 		defer home.client.Close()
 		time.Sleep(time.Until(poll.Closes.Add(-6 * time.Second)))
 		a.wantTurn(2, home, "3")
+	})
+}
+
+// unheard is a voter whose ballots and stubs go nowhere.
+func (a assembly) unheard() *voting.Client {
+	reader := a.NewClient()
+	reader.HTTP().Transport = noBallots{reader.HTTP().Transport}
+	return voting.New(reader)
+}
+
+type noBallots struct{ http.RoundTripper }
+
+func (n noBallots) RoundTrip(request *http.Request) (*http.Response, error) {
+	if path := request.URL.Path; path == rpc.CastPath || path == rpc.StubPath {
+		return nil, syscall.ECONNREFUSED
+	}
+	return n.RoundTripper.RoundTrip(request)
+}
+
+func TestAChangeThatIsRunAgainReplacesOnlyAnEarlierOneFromElsewhere(t *testing.T) {
+	inAssembly(t, func(t *testing.T, a assembly) {
+		for _, isOtherLater := range []bool{false, true} {
+			home := a.votedAtHome(a.open(time.Hour, 3).ID)
+			away, cutOff := booth{dir: t.TempDir(), id: home.id, code: home.code}, home
+			cutOff.client = a.unheard()
+			if !isOtherLater {
+				a.wantTurn(1, away, "2")
+			}
+			a.wantRefusal("Unavailable", cutOff, "3")
+			if isOtherLater {
+				a.wantTurn(1, away, "2")
+				a.wantRefusal("counted after this change began", home, "3")
+			}
+			a.wantTurn(2, home, "3")
+			a.wantTurn(2, home, "3")
+		}
+	})
+}
+
+func TestAStalledDiskKeepsNoVoterFromTheirTicket(t *testing.T) {
+	inAssembly(t, func(t *testing.T, a assembly) {
+		poll := a.open(30*time.Second, 3)
+		home := a.votedAtHome(poll.ID)
+		time.Sleep(time.Until(poll.Closes) - time.Second)
+		home.disk = new(disk)
+		home.disk.do(func() error {
+			time.Sleep(5 * time.Second)
+			if last, err := voting.New(a.Client).Receipt(a.Context(), poll.ID, 0); err != nil || last.GetRow().GetRow().GetTurn() != 0 {
+				t.Errorf("before the change is saved, the last receipt is %v, %v", last.GetRow(), err)
+			}
+			return nil
+		})
+		a.wantTurn(1, home, "2")
 	})
 }

@@ -1,11 +1,13 @@
 package votecmd
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -16,7 +18,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -27,11 +29,13 @@ type assembly struct {
 	*bubble.Network
 	t    *testing.T
 	roll *organising.VoterRoll
+	// login is the folder of the voter's.
+	login string
 }
 
 func inAssembly(t *testing.T, test func(*testing.T, assembly)) {
 	bubble.Run(t, bubble.Config{}, func(t *testing.T, n *bubble.Network) {
-		a := assembly{Network: n, t: t}
+		a := assembly{Network: n, t: t, login: t.TempDir()}
 		id, err := organising.New(n.Client).MakeRoll(n.Context(), n.Treasury, &api.MakeRoll{Registrar: keyfile.Public(n.Treasury), Size: 10})
 		a.must(err)
 		a.roll, err = organising.New(n.Client).GetRoll(n.Context(), id)
@@ -70,7 +74,7 @@ func (a assembly) vote(b booth, answers ...string) (printedReceipt, error) {
 func (a assembly) voteFor(life time.Duration, b booth, answers ...string) (printed printedReceipt, err error) {
 	var out bytes.Buffer
 	b.Session, b.client, b.args = &command.Session{JSON: true, Timeout: time.Minute}, cmp.Or(b.client, voting.New(a.NewClient())), answers
-	b.Out, b.Notes = &out, io.Discard
+	b.Out, b.Notes, b.loginDir = &out, io.Discard, a.login
 	b.pass = ballot.DerivePass(a.Treasury, a.Genesis.ID(), ballot.Terms{Roll: a.roll.Id, Weight: 1})
 	ctx, kill := context.WithTimeout(a.Context(), life)
 	defer kill()
@@ -216,17 +220,54 @@ func TestALinkIsReadWithoutWhatFollowsIt(t *testing.T) {
 	}
 }
 
-func TestBugAVotersFolderAndPassShowTheirVote(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestAVotersFolderAndPassShowNoVoteAfterTheirLogin(t *testing.T) {
 	inAssembly(t, func(t *testing.T, a assembly) {
-		home := booth{dir: t.TempDir(), id: a.open(time.Hour, 0).Job.Id}
-		_, err := a.vote(home, "red")
+		for _, logins := range [][2]string{{a.login, t.TempDir()}, {"", ""}} {
+			home := booth{dir: t.TempDir(), id: a.open(time.Hour, 2).Job.Id}
+			a.login = logins[0]
+			first, err := a.vote(home, "red")
+			a.must(err)
+			if a.login != "" {
+				a.wantTurn(0, home, "red")
+			}
+			a.login = logins[1]
+			_, right := a.vote(home, "red")
+			if _, wrong := a.vote(home, "green"); fmt.Sprint(right) != fmt.Sprint(wrong) {
+				t.Errorf("a right guess gets %v, and a wrong one %v", right, wrong)
+			}
+			if again, err := a.vote(home); err != nil || again != first {
+				t.Errorf("with no answers, got %+v, %v", again, err)
+			}
+			home.code, _ = ballot.ParseChangeCode(first.ChangeCode)
+			a.wantTurn(1, home, "green")
+			a.login = t.TempDir()
+			a.wantTurn(2, home, "blue")
+		}
+	})
+}
+
+func TestAVoterAtATerminalIsAskedUntilTheAnswerWillDo(t *testing.T) {
+	inAssembly(t, func(t *testing.T, a assembly) {
+		poll, home := a.open(time.Minute, 1), booth{dir: t.TempDir()}
+		typing := func(keys string) booth {
+			home.terminal = bufio.NewReader(strings.NewReader(keys))
+			return home
+		}
+		a.wantRefusal("no answer was given", typing("\npurple\nred,green\n"))
+		first, err := a.vote(typing("purple\nred\n"))
 		a.must(err)
-		_, right := a.vote(home, "red")
-		if _, wrong := a.vote(home, "green"); (right == nil) != (wrong == nil) {
-			t.Errorf("a right guess gets %v, and a wrong one %v", right, wrong)
+		if again, err := a.vote(typing("")); err != nil || again != first {
+			t.Errorf("run again, it gives %+v, %v", again, err)
+		}
+		home.code, _ = ballot.ParseChangeCode(first.ChangeCode)
+		if changed, err := a.vote(typing(" green \n")); err != nil || changed.Turn != 1 {
+			t.Fatalf("the change gives %+v, %v", changed, err)
+		}
+		a.AwaitStage(poll.ID, api.Stage_STAGE_COMPLETE)
+		result, err := observing.New(a.Client).Result(a.Context(), poll.ID)
+		a.must(err)
+		if counts := result.Counts; counts[0] != 0 || counts[1] != 1 {
+			t.Errorf("the counts are %v", counts)
 		}
 	})
 }

@@ -3,6 +3,7 @@ package votecmd
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,6 +38,12 @@ type booth struct {
 	client *voting.Client
 	pass   client.Pass
 	args   []string // the answers
+	// terminal is nil unless somebody is there to be asked for them. isAsked says that they have seen the questions.
+	terminal *bufio.Reader
+	isAsked  bool
+	disk     *disk
+	// loginDir is a folder that the end of this login empties. It is empty if there is none.
+	loginDir string
 
 	// id is the poll's number, once that is known. poll is set only if it had to be fetched.
 	id   uint64
@@ -52,6 +59,8 @@ type booth struct {
 	// change takes the place of a parent that had to be fetched. notice has the tickets that it got meanwhile.
 	change *voting.Ballot
 	notice voting.Notice
+	// began is when the voter asked for this change, perhaps in an earlier run.
+	began time.Time
 	// fallback is set if the parent is the folder's. isOvertaken says that the ledger has a later one.
 	fallback    *voting.ChangeOfLast
 	isOvertaken bool
@@ -67,7 +76,8 @@ func VoteCommand() *cobra.Command {
 
 PASS is your pass or voting link, or "-" to read it from standard
 input, where other users of this machine cannot see it. Give one ANSWER for each
-question. With no answers, the questions are shown.
+question. With no answers, the questions are shown, and on a terminal you are asked
+for the answers. Your shell's history then has none of them.
 
   to pick            an option's name or place, several with commas, or "none"
   a scale, numbers   a value or label for each option, as in 5,Good,none
@@ -81,13 +91,15 @@ question. With no answers, the questions are shown.
 
 The encrypted ballot is saved before it is sent. If the answer is lost, run the
 command again: it sends that same ballot, and gets the same receipt. So it does with
-no answers. Other answers are refused.
+no answers. Other answers are refused. Once you have the receipt and have logged out,
+nothing that is saved shows your answers, so give none to see the receipt again.
 
 A standing roll's link serves all its polls. If several are open, name one with --poll.
 
 If the poll lets votes be changed, the first vote prints a change code. Keep it secret.
 With --change and the same link, on any machine, new answers replace the last.`,
-		Example: `  quorumglass vote qg3… Soup
+		Example: `  quorumglass vote -
+  quorumglass vote qg3… Soup
   quorumglass vote 'https://vote.example.org/vote#qg3…' 1,3 5,0,3
   quorumglass vote qg3… --poll 12 against
   quorumglass vote qg3… --change ABCDE-FGHIJ-KLMNO-PQRST Salad`,
@@ -101,7 +113,10 @@ With --change and the same link, on any machine, new answers replace the last.`,
 	// it on to look for a fault: being told in advance, it catches no cheat (journal/cryptography-review.md).
 	cmd.Flags().BoolVar(&b.challenge, "challenge", false, `cast nothing, and save an opened ballot for "quorumglass ballot check"`)
 	return command.User(cmd, func(ctx context.Context, s *command.Session, args []string) (err error) {
-		b.Session, b.args = s, args[1:]
+		b.Session, b.args, b.loginDir = s, args[1:], loginDir()
+		if keys, ok := s.In.(*os.File); ok && command.IsTerminal(keys) && command.IsTerminal(s.Notes) {
+			b.terminal = bufio.NewReader(keys)
+		}
 		if err := b.readPass(args[0]); err != nil {
 			return err
 		}
@@ -129,7 +144,10 @@ With --change and the same link, on any machine, new answers replace the last.`,
 // readPass also takes a link's gateway, and the network's in case that is down, if none was named.
 func (b *booth) readPass(text string) (err error) {
 	if text == "-" {
-		text, _ = bufio.NewReader(b.In).ReadString('\n')
+		if b.terminal != nil {
+			fmt.Fprint(b.Notes, "Your link: ")
+		}
+		text, _ = cmp.Or(b.terminal, bufio.NewReader(b.In)).ReadString('\n')
 	}
 	text = strings.TrimSpace(text)
 	if gateway, credential, isLink := strings.Cut(text, organising.VotePath); isLink {
@@ -156,7 +174,14 @@ func (b *booth) networkGateways() (urls []string) {
 	return urls
 }
 
-const ticketsExtension = ".tickets"
+// These files lie beside a ballot until it has its receipt.
+const (
+	ticketsExtension = ".tickets"
+	// provisionalExtension marks a ballot whose poll's key may be false.
+	provisionalExtension = ".provisional"
+	// beganExtension has when the voter asked for a change.
+	beganExtension = ".began"
+)
 
 // endWait is how long a refusal waits to hear that the poll was cancelled.
 const endWait = 5 * time.Second
@@ -192,11 +217,8 @@ func (b *booth) make(ctx context.Context) (*madeBallot, error) {
 	if err != nil {
 		return nil, err
 	}
-	if spec := poll.Job.Spec(); spec.GetMaxWeight() > uint64(spec.GetMaxVoters()) || b.pass.Weight > 1 {
-		b.Warn("votes in this poll are weighted, and weights are public: if few ballots have yours, the totals may show how you voted")
-	}
-	if question.IndexSTV(records.Questions(poll.Job.Spec())) >= 0 {
-		b.Warn("this poll publishes every ranking, among those of up to 198 other voters: anyone who can guess yours from its order may find it")
+	if !b.isAsked {
+		b.warnOfSecrecy(poll)
 	}
 	questions := resultview.Questions(poll.Job.Spec())
 	if len(b.args) == 0 {
@@ -220,6 +242,15 @@ func (b *booth) make(ctx context.Context) (*madeBallot, error) {
 	return &madeBallot{made, questions, answers}, nil
 }
 
+func (b *booth) warnOfSecrecy(poll *voting.Poll) {
+	if spec := poll.Job.Spec(); spec.GetMaxWeight() > uint64(spec.GetMaxVoters()) || b.pass.Weight > 1 {
+		b.Warn("votes in this poll are weighted, and weights are public: if few ballots have yours, the totals may show how you voted")
+	}
+	if question.IndexSTV(records.Questions(poll.Job.Spec())) >= 0 {
+		b.Warn("this poll publishes every ranking, among those of up to 198 other voters: anyone who can guess yours from its order may find it")
+	}
+}
+
 func (b *booth) explainUnmade(err error) error {
 	switch {
 	case errors.Is(err, voting.ErrInvalidAnswer):
@@ -230,55 +261,105 @@ func (b *booth) explainUnmade(err error) error {
 	return err
 }
 
-// keptBallot returns the ballot from an earlier run, or else makes and keeps one.
-func (b *booth) keptBallot(ctx context.Context) ([]byte, []answerView, error) {
-	path := b.path(".ballot")
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		made, err := b.make(ctx)
-		if err != nil {
-			return nil, nil, err
-		}
-		os.Remove(b.path(ticketsExtension)) // any are of a ballot that was moved away, and would keep this one from getting its own
-		if b.change != nil && b.notice.Tickets != nil {
-			b.keepTickets(b.notice.Tickets)
-		}
-		if err := b.keepMarks(made); err != nil {
-			return nil, nil, err
-		}
-		return made.Data, made.views(), durable.CreateFile(path, made.Data, 0o600)
-	} else if err != nil {
-		return nil, nil, err
-	}
-	if credential, err := ballot.Peek(data); err != nil || credential != b.pass.Credential {
-		return nil, nil, command.WithHint(fmt.Errorf("%s was made with another pass", path), "name another folder with --save-in")
-	}
-	return data, nil, nil
+// A keptBallot is in the folder, or on its way there.
+type keptBallot struct {
+	data    []byte
+	tickets []string
+	// isProvisional is that of the poll which made it.
+	isProvisional bool
+	// answers is nil for the ballot of an earlier run.
+	answers []answerView
 }
 
-func (b *booth) send(ctx context.Context, data []byte) (*api.Receipt, error) {
-	tickets, err := b.keptTickets()
-	if err != nil {
-		return nil, err
+// keptBallot returns the ballot from an earlier run, or else makes and keeps one.
+func (b *booth) keptBallot(ctx context.Context) (kept keptBallot, err error) {
+	path := b.path(".ballot")
+	kept.data, err = os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return b.keepNewBallot(ctx)
+	} else if err != nil {
+		return kept, err
 	}
-	trace := voting.CastTrace{Tickets: tickets, Ticketed: b.keepTickets}
+	if credential, err := ballot.Peek(kept.data); err != nil || credential != b.pass.Credential {
+		return kept, command.WithHint(fmt.Errorf("%s was made with another pass", path), "name another folder with --save-in")
+	}
+	_, err = os.Stat(b.path(provisionalExtension))
+	kept.isProvisional = !errors.Is(err, fs.ErrNotExist)
+	kept.tickets, err = b.keptTickets()
+	return kept, err
+}
+
+func (b *booth) keepNewBallot(ctx context.Context) (keptBallot, error) {
+	made, err := b.make(ctx)
+	if err != nil {
+		return keptBallot{}, err
+	}
+	kept := keptBallot{data: made.Data, isProvisional: b.poll.IsProvisional, answers: made.views()}
+	b.remove(b.path(ticketsExtension)) // any are of a ballot that was moved away, and would keep this one from getting its own
+	if b.change != nil && b.notice.Tickets != nil {
+		kept.tickets = b.notice.Tickets
+		b.keepTickets(kept.tickets)
+	}
+	if kept.isProvisional {
+		b.save(b.path(provisionalExtension), nil)
+	}
+	if b.turn > 0 {
+		b.save(b.path(beganExtension), b.began.AppendFormat(nil, time.RFC3339Nano))
+	}
+	b.save(b.marksPath(made.Data), b.marksOf(made))
+	path := b.path(".ballot")
+	b.disk.do(func() error { return durable.CreateFile(path, made.Data, 0o600) })
+	return kept, nil
+}
+
+// save must succeed before the ballot is uploaded.
+func (b *booth) save(path string, data []byte) {
+	b.disk.do(func() error { return durable.WriteFile(path, data, 0o600) })
+}
+
+// saveTickets only says so if it fails.
+func (b *booth) saveTickets(path string, data []byte) {
+	b.disk.do(func() error {
+		if err := durable.WriteFile(path, data, 0o600); err != nil {
+			b.Note("The ticket could not be saved, so let this command run to its end: %v", err)
+		}
+		return nil
+	})
+}
+
+// remove is for files that do no harm if they stay.
+func (b *booth) remove(paths ...string) {
+	b.disk.do(func() error {
+		for _, path := range paths {
+			os.Remove(path)
+		}
+		return nil
+	})
+}
+
+// send uploads a ballot only once it is saved. It returns when the disk has caught up.
+func (b *booth) send(ctx context.Context, kept keptBallot) (*api.Receipt, error) {
+	defer func() { b.disk.mark().wait() }() // what fails after the upload only costs a later run its tickets
+	trace := voting.CastTrace{Tickets: kept.tickets, Ticketed: b.keepTickets, IsProvisional: kept.isProvisional}
 	// A later run sends the pending poll's ballot unasked, so a guess is noted only once it is confirmed.
-	if confirm := b.client.Confirmation(b.poll); confirm != nil {
+	if confirm := b.client.Confirmation(b.poll); confirm != nil && !b.isAsked {
 		trace.Confirm = func(ctx context.Context) error {
 			if err := confirm(ctx); err != nil {
 				return err
 			}
-			return b.notePending()
+			return b.disk.do(b.notePending).wait()
 		}
-	} else if err := b.notePending(); err != nil {
-		return nil, err
+	} else if saved := b.disk.do(b.notePending); !saved.isDoneSoon() {
+		trace.Confirm = func(context.Context) error { return saved.wait() }
+	} else if saved.err != nil {
+		return nil, saved.err
 	}
 	ctx, stop := b.awaitingGateways(ctx, trace)
 	defer stop()
 	if b.fallback != nil {
-		return b.client.CastOrGiveNotice(ctx, b.poll, data, *b.fallback, b.keepNotice)
+		return b.client.CastOrGiveNotice(ctx, b.poll, kept.data, *b.fallback, b.keepNotice)
 	}
-	return b.client.Cast(ctx, data)
+	return b.client.Cast(ctx, kept.data)
 }
 
 // awaitingGateways returns a context with a trace. Its timeout is for reaching a gateway: once
@@ -311,9 +392,14 @@ func (b *booth) awaitingGateways(ctx context.Context, trace voting.CastTrace) (_
 
 // discard removes a ballot that can never be counted. If it stays, a later run only says to move it away.
 func (b *booth) discard(data []byte) {
-	for _, path := range []string{b.path(".ballot"), b.path(ticketsExtension), b.marksPath(data), b.codePath(data)} {
-		os.Remove(path)
-	}
+	b.remove(b.path(".ballot"), b.marksPath(data), b.codePath(data))
+	b.forgetSending()
+}
+
+// forgetSending removes what a ballot needs only until it has its verdict.
+func (b *booth) forgetSending() {
+	b.remove(b.path(ticketsExtension), b.path(provisionalExtension), b.path(beganExtension))
+	b.disk.mark().wait()
 }
 
 // keptTickets returns those of an earlier run, which show that the ballot came in time.
@@ -326,10 +412,7 @@ func (b *booth) keptTickets() ([]string, error) {
 }
 
 func (b *booth) keepTickets(tickets []string) {
-	err := durable.WriteFile(b.path(ticketsExtension), []byte(strings.Join(tickets, "\n")+"\n"), 0o600)
-	if err != nil {
-		b.Note("The ballot's ticket could not be saved, so let this command run to its end: %v", err)
-	}
+	b.saveTickets(b.path(ticketsExtension), []byte(strings.Join(tickets, "\n")+"\n"))
 }
 
 // failureBehind looks behind a refusal. Gateways take a failed poll's ballots for some seconds more, and refuse them as they would after a seal.
@@ -348,24 +431,29 @@ func (b *booth) choose(ctx context.Context) error {
 	if err := b.choosePoll(ctx); err != nil {
 		return err
 	}
+	if err := b.askForAnswers(ctx); err != nil {
+		return err
+	}
 	return b.chooseTurn(ctx)
 }
 
 func (b *booth) cast(ctx context.Context) (err error) {
+	b.disk, b.began = cmp.Or(b.disk, new(disk)), cmp.Or(b.began, time.Now())
 	defer func() { b.settleTry(ctx, err) }()
 	if err := b.choose(ctx); err != nil {
 		return err
 	}
-	data, answers, err := b.keptBallot(ctx)
+	kept, err := b.keptBallot(ctx)
 	if err != nil {
 		return err
 	}
+	data, answers := kept.data, kept.answers
 	if b.change != nil {
-		os.Remove(b.noticePath()) // the ballot has its tickets now
+		b.remove(b.noticePath()) // the ballot has its tickets now
 	}
 	var unchecked bool
 	if answers == nil {
-		if unchecked, err = b.checkKeptAnswers(ctx, data); b.wasOvertaken(err) {
+		if unchecked, err = b.checkKeptAnswers(ctx, data); b.fallback != nil && b.wasOvertaken(err) {
 			return b.cast(ctx)
 		} else if err != nil {
 			return err
@@ -374,17 +462,17 @@ func (b *booth) cast(ctx context.Context) (err error) {
 			b.Note("Sending %s again, with the answers that it was made with.", b.path(".ballot"))
 		}
 	}
-	receipt, err := b.send(ctx, data)
-	if b.wasOvertaken(err) {
+	receipt, err := b.send(ctx, kept)
+	if !unchecked && b.recallBeginning() && b.wasOvertaken(err) {
 		b.discard(data)
 		b.settlePending(err)
 		return b.cast(ctx)
 	}
+	if reason := api.ReasonOf(err); err == nil || (!reason.Retryable() && reason != api.Reason_REASON_UNSPECIFIED) {
+		defer b.lockMarks() // last, so that a run which is killed before it has said so can be repeated
+	}
 	var movedOn *voting.MovedOnError
 	if err == nil {
-		if b.turn > 0 {
-			os.Remove(b.noticePath())
-		}
 		if movedOn, err = b.movedOn(ctx); err != nil {
 			return err
 		}
@@ -420,7 +508,7 @@ func (b *booth) cast(ctx context.Context) (err error) {
 	if err != nil {
 		return command.WithHint(err, `the ballot was counted; "quorumglass receipt get %d %d" fetches its receipt`, v.Poll, v.Serial)
 	}
-	os.Remove(b.path(ticketsExtension)) // the receipt shows more
+	b.forgetSending() // the receipt shows more
 	if movedOn != nil {
 		return explainMovedOn(movedOn)
 	}

@@ -19,8 +19,9 @@ import (
 
 // Only two are sent, so one that came back as several would crowd the honest one out.
 func TestALiarsTicketIsSavedAsOne(t *testing.T) {
-	b, tickets := &booth{dir: t.TempDir()}, []string{"0:junk 1:more\u00a0junk", "1:honest"}
+	b, tickets := &booth{dir: t.TempDir(), disk: new(disk)}, []string{"0:junk 1:more\u00a0junk", "1:honest"}
 	b.keepTickets(tickets)
+	b.disk.mark().wait()
 	if kept, err := b.keptTickets(); err != nil || !slices.Equal(kept, tickets) {
 		t.Errorf("got %q", kept)
 	}
@@ -103,14 +104,14 @@ func TestASecondAnswerDoesNotCastAFirstThatWasNeverSent(t *testing.T) {
 	s := clitest.New(t)
 	s.Run(clitest.CreatePoll)
 	pass := s.Pass("poll-1-credentials.csv")
-	first := &booth{id: 1, dir: s.Dir, args: []string{"For"}, Session: &command.Session{GenesisPath: s.Network.GenesisPath, Gateways: s.Network.GatewayURLs(), Timeout: time.Minute, JSON: true}}
+	first := &booth{id: 1, disk: new(disk), dir: s.Dir, args: []string{"For"}, Session: &command.Session{GenesisPath: s.Network.GenesisPath, Gateways: s.Network.GatewayURLs(), Timeout: time.Minute, JSON: true}}
 	reader, err := first.Connect()
 	first.client = voting.New(reader)
 	if err := cmp.Or(err, first.readPass(pass)); err != nil {
 		t.Fatal(err)
 	}
 	defer first.client.Close()
-	if _, _, err := first.keptBallot(t.Context()); err != nil {
+	if _, err := first.keptBallot(t.Context()); cmp.Or(err, first.disk.mark().wait()) != nil {
 		t.Fatal(err)
 	}
 	s.Refused(command.ExitUsage, "no receipt yet", "vote "+pass+" Against")

@@ -2,6 +2,7 @@ package votecmd
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -14,7 +15,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/resultview"
-	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
 
 // chooseTurn decides which of the voter's ballots a run with --change is about. If the folder's last has these answers,
@@ -23,15 +23,15 @@ func (b *booth) chooseTurn(ctx context.Context) error {
 	if b.code == (voting.ChangeCode{}) {
 		return nil
 	}
-	for b.turn = math.MaxUint8; b.turn > 0 && !b.hasBallot(); {
-		b.turn--
-	}
+	b.turn = b.lastKeptTurn()
 	if b.turn > 0 && !b.challenge {
 		data, err := os.ReadFile(b.path(".ballot"))
 		if err != nil {
 			return err
 		}
-		if _, err := b.compareKeptAnswers(ctx, data); !errors.Is(err, errOtherAnswers) {
+		// A change that was counted in an earlier login has no marks, and must not keep the voter from another.
+		unchecked, err := b.compareKeptAnswers(ctx, data)
+		if isNew := errors.Is(err, errOtherAnswers) || (unchecked && b.receiptOf(b.turn) != nil); !isNew {
 			return err
 		}
 	}
@@ -45,7 +45,7 @@ func (b *booth) chooseTurn(ctx context.Context) error {
 	if text, err := os.ReadFile(b.noticePath()); err == nil && json.Unmarshal(text, &b.notice) != nil {
 		b.notice = voting.Notice{}
 	}
-	change := voting.ChangeOfLast{Pass: b.pass, Code: b.code, Answers: answers, Notice: &b.notice}
+	change := voting.ChangeOfLast{Pass: b.pass, Code: b.code, Answers: answers, Began: b.began, Notice: &b.notice}
 	switch kept := b.lastCounted(); {
 	case kept != nil && !b.isOvertaken:
 		b.parent, err = b.client.ParentOf(asking, poll, kept)
@@ -53,6 +53,9 @@ func (b *booth) chooseTurn(ctx context.Context) error {
 	case unread == nil && !b.challenge:
 		if err = b.changeLast(ctx, poll, change); err == nil || errors.Is(err, ballot.ErrBadChange) || errors.Is(err, voting.ErrInvalidAnswer) {
 			return b.explainUnmade(err)
+		} else if errors.Is(err, voting.ErrLaterVote) {
+			b.remove(b.noticePath())
+			return command.WithHint(err, "these answers were not cast; to replace that ballot with them, run this command again")
 		} else if b.notice.Tickets != nil && api.ReasonOf(err).Retryable() {
 			return command.WithHint(err, "the change came in time, but has yet to be cast; run the same command again, now, until there is a receipt")
 		}
@@ -66,6 +69,16 @@ func (b *booth) chooseTurn(ctx context.Context) error {
 	return nil
 }
 
+// lastKeptTurn is zero if the folder has no change.
+func (b *booth) lastKeptTurn() (turn uint8) {
+	for turn = math.MaxUint8; turn > 0; turn-- {
+		if _, err := os.Stat(b.pathOf(turn, ".ballot")); err == nil {
+			break
+		}
+	}
+	return turn
+}
+
 func (b *booth) noticePath() string { return b.pathOf(0, ".notice") }
 
 // changeLast makes the change of a ballot that the folder lacks. That needs no ledger for its ticket either.
@@ -76,33 +89,45 @@ func (b *booth) changeLast(ctx context.Context, poll *voting.Poll, change voting
 		return err
 	}
 	header, err := ballot.PeekHeader(b.change.Data)
-	b.turn = header.Turn
+	b.turn, b.began = header.Turn, cmp.Or(b.notice.Began, b.began)
 	return err
 }
 
 func (b *booth) keepNotice([]string) {
 	text, _ := json.Marshal(b.notice) // it has no field that can fail
-	if err := durable.WriteFile(b.noticePath(), text, 0o600); err != nil {
-		b.Note("The change's ticket could not be saved, so let this command run to its end: %v", err)
-	}
+	b.saveTickets(b.noticePath(), text)
 }
 
 // lastCounted returns the receipt of the folder's last ballot that has one, or nil. A change of that needs no ledger for its ticket.
 func (b *booth) lastCounted() *api.Receipt {
 	for turn := int(b.turn); turn >= 0; turn-- {
-		data, unread := os.ReadFile(b.pathOf(uint8(turn), ".ballot"))
-		receipt, err := command.LoadReceipt(receiptName(b.dir, b.id, b.pass.Serial, uint32(turn)) + receiptExtension)
-		if digest := voting.BallotDigest(data); unread == nil && err == nil && bytes.Equal(digest[:], receipt.BallotDigest) {
-			return voting.WithStub(receipt, data)
+		if receipt := b.receiptOf(uint8(turn)); receipt != nil {
+			return receipt
 		}
 	}
 	return nil
 }
 
+// receiptOf returns nil unless the folder has a turn's ballot and its receipt.
+func (b *booth) receiptOf(turn uint8) *api.Receipt {
+	data, unread := os.ReadFile(b.pathOf(turn, ".ballot"))
+	receipt, err := command.LoadReceipt(receiptName(b.dir, b.id, b.pass.Serial, uint32(turn)) + receiptExtension)
+	if digest := voting.BallotDigest(data); unread != nil || err != nil || !bytes.Equal(digest[:], receipt.BallotDigest) {
+		return nil
+	}
+	return voting.WithStub(receipt, data)
+}
+
+// recallBeginning reports whether this is a change that could be made again. If an earlier run made its ballot, it began then.
+func (b *booth) recallBeginning() bool {
+	text, err := os.ReadFile(b.path(beganExtension))
+	return err == nil && len(b.args) > 0 && b.began.UnmarshalText(text) == nil
+}
+
 // wasOvertaken reports whether a change has failed because the folder's last receipt is not the voter's, as after a change on
 // another machine, or one whose receipt never came. It then makes way for a change of the ballot that the ledger shows.
 func (b *booth) wasOvertaken(err error) bool {
-	if b.fallback == nil || api.ReasonOf(err) != api.Reason_REASON_ALREADY_VOTED {
+	if b.isOvertaken || api.ReasonOf(err) != api.Reason_REASON_ALREADY_VOTED {
 		return false
 	}
 	b.fallback, b.isOvertaken = nil, true
@@ -124,7 +149,8 @@ func (b *booth) encrypt(poll *voting.Poll, answers []voting.Answer) (*voting.Bal
 	if err != nil || b.challenge {
 		return made, err
 	}
-	return made, durable.WriteFile(b.codePath(made.Data), []byte(code.Text()), 0o600)
+	b.save(b.codePath(made.Data), []byte(code.Text()))
+	return made, nil
 }
 
 // codePath names the ballot's digest, as [booth.marksPath] does.

@@ -47,7 +47,8 @@ func (b *booth) noteTry() (first time.Time, err error) {
 	}
 	text, err := os.ReadFile(b.triedPath())
 	if errors.Is(err, fs.ErrNotExist) {
-		return first, durable.WriteFile(b.triedPath(), time.Now().AppendFormat(nil, time.RFC3339Nano), 0o600)
+		b.save(b.triedPath(), time.Now().AppendFormat(nil, time.RFC3339Nano))
+		return first, nil
 	}
 	if err == nil {
 		err = first.UnmarshalText(text)
@@ -58,7 +59,7 @@ func (b *booth) noteTry() (first time.Time, err error) {
 // settleTry is given how a run ended. It keeps the time only if the command is to be run again.
 func (b *booth) settleTry(ctx context.Context, err error) {
 	isCutShort := err != nil && (ctx.Err() != nil || api.ReasonOf(err).Retryable() || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, client.ErrFalseAnswer))
-	if b.isCasting() && !isCutShort {
+	if b.disk.mark().wait(); b.isCasting() && !isCutShort {
 		os.Remove(b.triedPath()) // if it stays, a later run only asks for --poll
 	}
 }
@@ -147,7 +148,7 @@ func (b *booth) hasBallot() bool {
 // open fetches the chosen poll, once.
 func (b *booth) open(ctx context.Context) (_ *voting.Poll, err error) {
 	if b.poll == nil {
-		b.poll, err = b.client.Open(ctx, b.id)
+		b.poll, err = b.client.OpenToVote(ctx, b.id)
 	}
 	return b.poll, err
 }

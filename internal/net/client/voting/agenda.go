@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
@@ -169,9 +170,13 @@ func (c *Client) agendaFrom(ctx context.Context, g *client.Gateway, query agenda
 
 func (c *Client) proveClaim(ctx context.Context, query agendaQuery, claimed claim) (agenda, error) {
 	shown := agenda{oldMs: claimed.oldMs, from: []*client.Gateway{claimed.from}}
+	jobFrom := c.JobFrom
+	if query.orOld {
+		jobFrom = c.JobToVoteFrom
+	}
 	for _, item := range claimed.items {
 		// Asked for an open poll's key too, a gateway answers from its own copy.
-		job, err := c.JobFrom(ctx, claimed.from, &api.GetJobRequest{Id: item.GetId(), WithKey: item.GetStage() <= api.Stage_STAGE_VOTING, AtLeast: item.GetStage()})
+		job, err := jobFrom(ctx, claimed.from, &api.GetJobRequest{Id: item.GetId(), WithKey: item.GetStage() <= api.Stage_STAGE_VOTING, AtLeast: item.GetStage()})
 		switch {
 		case err != nil:
 			return agenda{}, err
@@ -180,6 +185,9 @@ func (c *Client) proveClaim(ctx context.Context, query agendaQuery, claimed clai
 			return agenda{}, client.FalseAnswer(fmt.Errorf("poll %d is not of roll %d", item.GetId(), query.roll))
 		case job.Record.Stage <= api.Stage_STAGE_VOTING || query.guessed != nil:
 			shown.polls = append(shown.polls, job)
+			if job.IsProvisional && shown.oldMs == 0 { // and so is the list
+				shown.oldMs = time.Now().UnixMilli()
+			}
 		}
 	}
 	return shown, nil

@@ -57,6 +57,8 @@ type CastTrace struct {
 	// Confirm is called on a goroutine of its own. Until it returns, only the ballot's stub is sent,
 	// which gets tickets and cannot be counted. Its error ends the casting.
 	Confirm func(context.Context) error
+	// IsProvisional is that of the [Poll] which made the ballot. Only the stub is sent until the present era proves the same key.
+	IsProvisional bool
 	// inDoubt is called whenever a gateway says AlreadyVoted, is out of touch, or holds a ballot that has no ticket as late.
 	inDoubt func()
 }

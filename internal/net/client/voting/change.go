@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
@@ -38,12 +39,38 @@ func (p *Poll) makeChange(pass client.Pass, encrypt func() ([]byte, ballot.Openi
 // Replaceable fetches a voter's last ballot from the poll's boxes, for [Poll.MakeChange].
 // If gateways show an earlier one, the change is for a turn that is taken, and is refused.
 func (c *Client) Replaceable(ctx context.Context, poll *Poll, serial uint32) (ballot.Stub, error) {
-	if poll.Job.Spec().GetChanges() == 0 {
-		return ballot.Stub{}, api.Refuse(api.Reason_REASON_NOT_ALLOWED, "poll %d lets no vote be changed", poll.Job.Id)
-	}
-	last, err := c.lastReceipt(ctx, poll.Job, serial)
+	last, err := c.lastChangeable(ctx, poll, serial)
 	if err != nil {
 		return ballot.Stub{}, err
+	}
+	return c.ParentOf(ctx, poll, last)
+}
+
+func (c *Client) lastChangeable(ctx context.Context, poll *Poll, serial uint32) (*api.Receipt, error) {
+	if poll.Job.Spec().GetChanges() == 0 {
+		return nil, api.Refuse(api.Reason_REASON_NOT_ALLOWED, "poll %d lets no vote be changed", poll.Job.Id)
+	}
+	return c.lastReceipt(ctx, poll.Job, serial)
+}
+
+// ErrLaterVote means that a change was not made, since the voter's last ballot was counted after it began. Its reason is AlreadyVoted.
+var ErrLaterVote = api.Refuse(api.Reason_REASON_ALREADY_VOTED, "another ballot of this voter was counted after this change began, and it stands")
+
+// replaceableSince is [Client.Replaceable] for a change that must not undo a later choice (journal/bugs/earlier-change-replaces-the-later.md).
+func (c *Client) replaceableSince(ctx context.Context, poll *Poll, serial uint32, began time.Time) (ballot.Stub, error) {
+	last, err := c.lastChangeable(ctx, poll, serial)
+	if err != nil {
+		return ballot.Stub{}, err
+	}
+	// Nobody chooses twice in an instant, and gateways cannot tell the time more closely.
+	if time.Since(began).Abs() >= noticeAfter {
+		counted, err := c.Evidence().KeptReceipt(last)
+		if err != nil {
+			return ballot.Stub{}, err
+		}
+		if isLater, _ := c.IsLater(ctx, counted.TimeMs, began); isLater {
+			return ballot.Stub{}, ErrLaterVote
+		}
 	}
 	return c.ParentOf(ctx, poll, last)
 }

@@ -31,13 +31,13 @@ func (e *ChoiceError) Error() string {
 	return fmt.Sprintf("roll %d has %d open polls: %s", e.Roll, len(e.Open), strings.Join(names, "; "))
 }
 
-// OpenFor is [Client.Open] for the poll that a pass's holder must mean: that whose own roll
+// OpenFor is [Client.OpenToVote] for the poll that a pass's holder must mean: that whose own roll
 // it names, or else the only open one of its standing roll. Failing that it gives a [*ChoiceError].
 //
 // It needs no ledger, so the choice may be only a guess. Cast its ballots with [Client.Confirmation].
 func (c *Client) OpenFor(ctx context.Context, pass client.Pass) (*Poll, error) {
 	if pass.Roll == 0 {
-		return c.Open(ctx, pass.RollID())
+		return c.OpenToVote(ctx, pass.RollID())
 	}
 	poll, noPoll := c.open(ctx, pass.Roll, c.pollUnlessRollFrom)
 	if poll != nil || (noPoll != nil && api.ReasonOf(noPoll) != api.Reason_REASON_NOT_FOUND) {
@@ -71,7 +71,7 @@ func (c *Client) OpenFor(ctx context.Context, pass client.Pass) (*Poll, error) {
 
 // pollUnlessRollFrom returns nil if the number is proved to be a standing roll's, by a poll that names it.
 func (c *Client) pollUnlessRollFrom(ctx context.Context, g *client.Gateway, id uint64) (*Poll, error) {
-	poll, err := c.pollFrom(ctx, g, id)
+	poll, err := pollFrom(ctx, g, id, c.JobToVoteFrom)
 	if api.ReasonOf(err) != api.Reason_REASON_NOT_FOUND {
 		return poll, err
 	}
@@ -85,8 +85,8 @@ func (c *Client) pollUnlessRollFrom(ctx context.Context, g *client.Gateway, id u
 // openListed fetches no key that came with the list.
 func (c *Client) openListed(ctx context.Context, list agenda, id uint64) (*Poll, error) {
 	poll, err := pollOf(list.polls[slices.IndexFunc(list.polls, func(job client.ProvenJob) bool { return job.Record.Id == id })])
-	if err != nil || poll.crypto == nil {
-		if poll, err = c.Open(ctx, id); err != nil {
+	if err != nil || poll.crypto == nil || poll.IsProvisional {
+		if poll, err = c.OpenToVote(ctx, id); err != nil {
 			return nil, err
 		}
 	}

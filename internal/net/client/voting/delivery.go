@@ -37,9 +37,19 @@ func (c *Client) deliver(ctx context.Context, data []byte, stub ballot.Stub, to 
 	ctx, stop := context.WithCancel(rpc.WithNotice(ctx))
 	defer stop()
 	var confirmed chan error
-	if trace.Confirm != nil {
+	isProvisional := (trace.IsProvisional || to.IsProvisional) && !stub.IsNotice()
+	if trace.Confirm != nil || isProvisional {
 		confirmed = make(chan error, 1)
-		go func(verdict chan<- error) { verdict <- trace.Confirm(ctx) }(confirmed)
+		go func(verdict chan<- error) {
+			var err error
+			if isProvisional {
+				err = c.confirmKey(ctx, stub.Poll, data)
+			}
+			if err == nil && trace.Confirm != nil {
+				err = trace.Confirm(ctx)
+			}
+			verdict <- err
+		}(confirmed)
 	}
 	for {
 		d := &delivery{confirmed: confirmed, client: c, data: data, stub: stub, route: to, urls: c.URLsOf(to), trace: trace, tickets: kept, reports: make(chan report)}

@@ -24,35 +24,42 @@ type Notice struct {
 	Salt    string   `json:"salt"`
 	Digest  []byte   `json:"digest"`
 	Tickets []string `json:"tickets"`
+	// Began is the [ChangeOfLast]'s at its first try.
+	Began time.Time `json:"began,omitzero"`
 }
 
-// A ChangeOfLast replaces whichever ballot is a voter's last.
+// A ChangeOfLast replaces whichever ballot is a voter's last, unless that was counted after the change began.
 type ChangeOfLast struct {
 	Pass    client.Pass
 	Code    ChangeCode
 	Answers []Answer
+	// Began is when the voter asked for it, by this computer's clock. Zero means now.
+	Began time.Time
 	// Notice is brought up to date before the context's [CastTrace] hears of a ticket. One of another change is replaced.
 	Notice *Notice
 }
 
 // MakeChangeOfLast is [Client.Replaceable] and then [Poll.MakeChange]. If the parent is slow to come, as while the
-// ledger is out, it gets the change its tickets meanwhile. Cast it at once, with those of its [Notice].
+// ledger is out, it gets the change its tickets meanwhile. Cast it at once, with those of its [Notice]. It may give [ErrLaterVote].
 func (c *Client) MakeChangeOfLast(ctx context.Context, poll *Poll, change ChangeOfLast) (*Ballot, error) {
 	pass, kept := change.Pass, change.Notice
+	change.Began = cmp.Or(change.Began, time.Now())
 	var parent ballot.Stub
 	var unfetched error
 	fetched := make(chan struct{})
-	go func() {
-		parent, unfetched = c.awaitReplaceable(rpc.WithNotice(ctx), poll, pass.Serial)
+	fetch := func(began time.Time) {
+		parent, unfetched = c.awaitReplaceable(rpc.WithNotice(ctx), poll, pass.Serial, began)
 		close(fetched)
-	}()
+	}
 	makeBy := func(finish func(ballot.Stub) ([]byte, ballot.Opening, error)) (*Ballot, error) {
 		if <-fetched; unfetched != nil {
 			return nil, unfetched
 		}
 		return poll.makeChange(pass, func() ([]byte, ballot.Opening, error) { return finish(parent) })
 	}
-	if kept.Salt == "" {
+	isFirstTry := kept.Salt == ""
+	if isFirstTry {
+		go fetch(change.Began)
 		select {
 		case <-fetched:
 			return makeBy(func(parent ballot.Stub) ([]byte, ballot.Opening, error) {
@@ -65,11 +72,17 @@ func (c *Client) MakeChangeOfLast(ctx context.Context, poll *Poll, change Change
 	if err != nil {
 		return nil, err
 	}
+	if !isFirstTry {
+		go fetch(kept.Began)
+	}
 	stop := c.giveNotice(ctx, notice, kept)
 	made, err := makeBy(finish)
-	// Only these refusals rest on no gateway's word: the code is wrong, or the last turn has its receipt.
-	if told := stop(); errors.Is(err, ballot.ErrBadChange) || errors.As(err, new(noTurnLeft)) {
+	// Only these refusals rest on no gateway's word: the code is wrong, or a receipt shows a later vote or the last turn.
+	if told := stop(); errors.Is(err, ballot.ErrBadChange) || errors.Is(err, ErrLaterVote) || errors.As(err, new(noTurnLeft)) {
 		c.withdrawNotice(ctx, notice.Withdrawal(pass), told)
+	}
+	if api.ReasonOf(err) == api.Reason_REASON_TOO_LATE && len(kept.Tickets) > 0 {
+		err = api.Refuse(api.Reason_REASON_NOT_COUNTED, "the change came in time, but poll %d was sealed before it could be made", poll.Job.Id)
 	}
 	return made, err
 }
@@ -79,8 +92,9 @@ func (change ChangeOfLast) makeNotice(poll *Poll) (ballot.Stub, func(ballot.Stub
 	kept.Salt = cmp.Or(kept.Salt, rand.Text())
 	notice, finish, err := poll.crypto.MakeNotice(change.Pass, change.Code, change.Answers, kept.Salt)
 	if digest := notice.NoticeDigest(); err == nil && !bytes.Equal(digest[:], kept.Digest) {
-		kept.Digest, kept.Tickets = digest[:], nil
+		kept.Digest, kept.Tickets, kept.Began = digest[:], nil, time.Time{}
 	}
+	kept.Began = cmp.Or(kept.Began, change.Began)
 	return notice, finish, err
 }
 
@@ -108,9 +122,9 @@ func (c *Client) CastOrGiveNotice(ctx context.Context, poll *Poll, data []byte, 
 }
 
 // awaitReplaceable also waits out boxes that are down, as a ballot would.
-func (c *Client) awaitReplaceable(ctx context.Context, poll *Poll, serial uint32) (ballot.Stub, error) {
+func (c *Client) awaitReplaceable(ctx context.Context, poll *Poll, serial uint32, began time.Time) (ballot.Stub, error) {
 	for {
-		parent, err := c.Replaceable(ctx, poll, serial)
+		parent, err := c.replaceableSince(ctx, poll, serial, began)
 		if !api.ReasonOf(err).Retryable() || sleep.For(ctx, time.Second) != nil {
 			return parent, err
 		}

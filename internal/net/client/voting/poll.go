@@ -38,6 +38,8 @@ var (
 type Poll struct {
 	// Job is the poll's record when it was opened. Its Spec holds the questions.
 	Job *api.Job
+	// IsProvisional says that its key may be false. Its ballots must be cast with that in their [CastTrace], at every try.
+	IsProvisional bool
 
 	crypto *ballot.Poll
 	// guess is set if its choice has yet to be confirmed.
@@ -48,13 +50,36 @@ type Poll struct {
 // against the signed log. A poll that has failed gives a [*client.FailedError]. One
 // that has closed opens all the same: it is for the ledger to refuse a ballot.
 func (c *Client) Open(ctx context.Context, id uint64) (*Poll, error) {
-	return c.open(ctx, id, c.pollFrom)
+	return c.open(ctx, id, func(ctx context.Context, g *client.Gateway, id uint64) (*Poll, error) {
+		return pollFrom(ctx, g, id, c.JobFrom)
+	})
+}
+
+// OpenToVote is [Client.Open] for a voter who needs a ticket. In a handover's pause the poll is provisional.
+func (c *Client) OpenToVote(ctx context.Context, id uint64) (*Poll, error) {
+	return c.open(ctx, id, func(ctx context.Context, g *client.Gateway, id uint64) (*Poll, error) {
+		return pollFrom(ctx, g, id, c.JobToVoteFrom)
+	})
+}
+
+// confirmKey waits until the present era proves a ballot's poll, and checks that the ballot was made for that key.
+// One that was made for a forger's would show its vote.
+func (c *Client) confirmKey(ctx context.Context, id uint64, data []byte) error {
+	poll, err := c.Open(ctx, id)
+	if err != nil {
+		return err
+	}
+	if _, err := poll.crypto.Verify(data); err != nil {
+		return api.Refuse(api.Reason_REASON_BAD_PROOF, "the ballot was not sent, since it is not for poll %d as the present keepers prove it: %v", id, err)
+	}
+	return nil
 }
 
 // open returns nil if from does.
 func (c *Client) open(ctx context.Context, id uint64, from func(context.Context, *client.Gateway, uint64) (*Poll, error)) (*Poll, error) {
 	for {
-		p, err := client.Read(ctx, c.Client, func(ctx context.Context, g *client.Gateway) (*Poll, error) { return from(ctx, g, id) })
+		p, err := client.ReadToVote(ctx, c.Client, func(ctx context.Context, g *client.Gateway) (*Poll, error) { return from(ctx, g, id) },
+			func(p *Poll) bool { return p != nil && p.IsProvisional })
 		if p == nil || err != nil {
 			return nil, err
 		}
@@ -76,8 +101,8 @@ func (c *Client) open(ctx context.Context, id uint64, from func(context.Context,
 }
 
 // pollFrom leaves crypto unset for a poll that has no key yet, or has failed.
-func (c *Client) pollFrom(ctx context.Context, g *client.Gateway, id uint64) (*Poll, error) {
-	job, err := c.JobFrom(ctx, g, &api.GetJobRequest{Id: id, WithKey: true, AtLeast: api.Stage_STAGE_VOTING})
+func pollFrom(ctx context.Context, g *client.Gateway, id uint64, jobFrom func(context.Context, *client.Gateway, *api.GetJobRequest) (client.ProvenJob, error)) (*Poll, error) {
+	job, err := jobFrom(ctx, g, &api.GetJobRequest{Id: id, WithKey: true, AtLeast: api.Stage_STAGE_VOTING})
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +110,7 @@ func (c *Client) pollFrom(ctx context.Context, g *client.Gateway, id uint64) (*P
 }
 
 func pollOf(job client.ProvenJob) (p *Poll, err error) {
-	p = &Poll{Job: client.AddProgress(job.Record, job.Answer.GetJob())}
+	p = &Poll{Job: client.AddProgress(job.Record, job.Answer.GetJob()), IsProvisional: job.IsProvisional}
 	if p.Job.GetKeyed() == nil || client.Failure(p.Job) != nil {
 		return p, nil
 	}

@@ -1,0 +1,96 @@
+package votecmd
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/cli/command"
+	"github.com/quorumglass/quorumglass/internal/display"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
+	"github.com/quorumglass/quorumglass/internal/resultview"
+)
+
+// askForAnswers takes them from the terminal if none were given, so that the shell's history has none.
+func (b *booth) askForAnswers(ctx context.Context) error {
+	if b.terminal == nil || len(b.args) > 0 || b.hasBallotToSend() {
+		return nil
+	}
+	fetching, cancel := b.LimitStall(ctx)
+	defer cancel()
+	poll, err := b.open(fetching)
+	if err != nil {
+		return err
+	}
+	if poll.Job.GetStage() > api.Stage_STAGE_VOTING {
+		return api.Refuse(api.Reason_REASON_TOO_LATE, "poll %d has closed", b.id)
+	}
+	questions := resultview.DescribeQuestions(poll.Job.Spec(), b.Details(fetching, b.client.Client, poll.Job))
+	cancel()
+
+	b.Note("Poll %d: %s", b.id, display.Plain(poll.Job.Spec().GetTitle()))
+	b.warnOfSecrecy(poll)
+	var texts []string
+	for i, q := range resultview.Questions(poll.Job.Spec()) {
+		resultview.WriteQuestions(b.Notes, questions[i:i+1])
+		text, err := b.askUntilValid(ctx, q)
+		if err != nil {
+			return err
+		}
+		texts = append(texts, text)
+	}
+	b.args, b.isAsked, b.began = texts, true, time.Now()
+	return nil
+}
+
+// hasBallotToSend reports whether a run with no answers is about a ballot that the folder has.
+func (b *booth) hasBallotToSend() bool {
+	if b.challenge {
+		return false
+	}
+	if b.code == (voting.ChangeCode{}) {
+		return b.hasBallot()
+	}
+	turn := b.lastKeptTurn()
+	return turn > 0 && b.receiptOf(turn) == nil
+}
+
+func (b *booth) askUntilValid(ctx context.Context, q resultview.Question) (string, error) {
+	for {
+		fmt.Fprint(b.Notes, "Your answer: ")
+		text, err := b.readLine(ctx)
+		if err != nil {
+			return "", command.WithHint(command.Usagef("no answer was given: %v", err), "nothing was cast")
+		}
+		if text == "" {
+			continue // a stray key must not cast a blank
+		}
+		answer, err := parseAnswer(q, text)
+		if err == nil {
+			err = q.Shape.CheckAnswer(answer)
+		}
+		if err == nil {
+			return text, nil
+		}
+		b.Note("That will not do: %v. \"quorumglass vote --help\" says how to answer.", err)
+	}
+}
+
+// readLine gives way to an interrupt, which a read of the terminal does not.
+func (b *booth) readLine(ctx context.Context) (string, error) {
+	var line string
+	read := make(chan error, 1)
+	go func() {
+		var err error
+		line, err = b.terminal.ReadString('\n')
+		read <- err
+	}()
+	select {
+	case err := <-read:
+		return strings.TrimSpace(line), err
+	case <-ctx.Done():
+		return "", ctx.Err()
+	}
+}
