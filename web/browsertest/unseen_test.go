@@ -10,7 +10,6 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	library "github.com/quorumglass/quorumglass/client"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 func changeableLunch(voters []library.Voter) library.Poll {
@@ -132,10 +131,7 @@ func TestAChangeOfAnUnseenBallotReplacesNoLaterVoteAndItsLossIsTold(t *testing.T
 	})
 }
 
-func TestBugAChangeAfterAnOlderOneElsewhereNeedsASecondClick(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestAChangeAfterAnOlderOneElsewhereNeedsNoSecondClick(t *testing.T) {
 	inBrowser(t)
 	b, m, code := startBrowser(t), startNetwork(t, "toy", 3, 1).convene(t, 6), library.NewChangeCode()
 	_, links, err := m.chair.Create(t.Context(), m.Treasury, changeableLunch(m.members))

@@ -48,6 +48,7 @@ export interface Notice {
   salt: string;
   digest: string;
   tickets: string[];
+  beganMs?: number;
 }
 
 export interface Changing extends Retrying {
@@ -55,6 +56,8 @@ export interface Changing extends Retrying {
   /** Called before a notice is sent, and when it gains a ticket. To try the same change again with those tickets, pass it as notice. */
   onNotice?(notice: Notice): void;
   notice?: Notice;
+  /** When the voter asked for the change, by Date.now(). The default is the notice's first try, or else now. */
+  beganMs?: number;
 }
 
 export interface Following extends Retrying {
@@ -75,7 +78,8 @@ export interface Network {
   /** A "toy" network is for tests: its ballots are not secret. */
   readonly profile: "standard" | "toy";
 
-  /** Fetches a poll, and checks its questions and key against the signed log. A true record may be old: turn picks another gateway to ask first. */
+  /** Fetches a poll, and checks its questions and key against the signed log. A true record may be old: turn picks another gateway to ask first.
+   * In a handover's pause only the last era can prove it. Then cast sends no more than a ballot's stub until the new era proves the same key. */
   poll(id: number, options?: Retrying & { turn?: number }): Promise<Poll>;
   /** Like poll, but waits until the poll has its key or has failed. */
   open(id: number, options?: Retrying): Promise<Poll>;
@@ -105,6 +109,7 @@ export interface Network {
    * Makes and seals a change of a voter's last ballot, wherever that was cast. Cast it at once, with these tickets.
    * Unlike findReceipt and ballotOf, it gets the change its tickets while the ledger or the boxes are out.
    * The reason is NotAllowed for a wrong code or if no change is left, and NotFound if the voter has not voted.
+   * It is AlreadyVoted, with that ballot's receipt, if one was counted after the change began. That may be the later choice, so it stands.
    */
   makeChangeOfLast(poll: Poll, pass: string, answers: number[][], options: Changing): Promise<{ ballot: string; tickets: string[] }>;
   /** Checks a receipt's file, offline. Only currentReceipt tells whether a reset has lost it since. */

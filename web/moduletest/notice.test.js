@@ -7,6 +7,9 @@ import { stubOf, termsOf } from "../module/crypto/ballot.js";
 import { format3 } from "../module/crypto/format3.js";
 import { encode } from "../module/log/encode.js";
 import { giveNotice } from "../module/net/delivery/delivery.js";
+import { isLater } from "../module/net/clock.js";
+import { deliverOnceProved } from "../module/net/delivery/provisional.js";
+import { read } from "../module/net/read.js";
 import { Link } from "../module/net/gateways.js";
 import { makeChangeOfLast, seededBy } from "../module/changing.js";
 import { Chain3 } from "../module/crypto/chain.js";
@@ -48,7 +51,7 @@ function outage(t, last, options) {
   const way = { link: new Link(), listing: { urlsOf: () => route.gateways, look() {} } };
   const network = { findReceipt: () => ticketed.then(last), ballotOf: async () => toBase64(order.replaces) };
   const give = (stub, casting) => giveNotice(stub, route, way, casting);
-  seen.made = makeChangeOfLast(network, give, { poll, pass, answers }, { code, onNotice: (notice) => (seen.notice = notice), ...options });
+  seen.made = makeChangeOfLast(network, { giveNotice: give, isLater: async (ledgerMs, ownMs) => ledgerMs > ownMs }, { poll, pass, answers }, { code, onNotice: (notice) => (seen.notice = notice), ...options });
   return seen;
 }
 
@@ -92,4 +95,46 @@ test("one gateway's word does not end a notice", async (t) => {
 test("a change that cannot be made says why", async (t) => {
   await assert.rejects(outage(t, () => null).made, { reason: "NotFound" });
   await assert.rejects(outage(t, () => ({ turn: 0, isFinal: true })).made, { reason: "NotCounted" });
+});
+
+test("a ballot that was counted after the change began stands, at a later try too", async (t) => {
+  const beganMs = Date.now() - 60_000;
+  const later = () => ({ ...first(), countedMs: beganMs + 1 });
+  const tried = outage(t, later, { beganMs });
+  await assert.rejects(tried.made, { reason: "AlreadyVoted", receipt: later() });
+  assert.ok(tried.requests.some(({ body }) => isWithdrawal(body)));
+  await assert.rejects(outage(t, later, { notice: tried.notice }).made, { reason: "AlreadyVoted" });
+  assert.ok(await outage(t, later, { notice: tried.notice, beganMs: beganMs + 1 }).made);
+});
+
+test("this device's clock gives way to all the gateways, and not to one", async (t) => {
+  const hourMs = 3_600_000;
+  const countedASecondAgo = (aheadMs) => {
+    t.mock.method(globalThis, "fetch", async (url) => Response.json({ timeMs: String(Date.now() + aheadMs[url[0]]) }));
+    return isLater((ask, options) => read(["0", "1"], new Link(), ask, options), Date.now() + aheadMs[1] - 1000, Date.now() - 60_000);
+  };
+  assert.equal(await countedASecondAgo([-hourMs, -hourMs]), true);
+  assert.equal(await countedASecondAgo([hourMs, 0]), true);
+});
+
+test("a ballot for a key that the present era does not prove is never uploaded, even from another program", async (t) => {
+  const [ballot, urls] = [order.replaces, []];
+  let [onTicket, tickets] = [undefined, []];
+  t.mock.method(globalThis, "fetch", async (url) => {
+    urls.push(url);
+    if (url.includes("/cast")) return Response.json({ message: "TooLarge: uploaded", details: [{}] }, { status: 400 });
+    if (url.includes("ticket=given")) onTicket();
+    return new Response(encode("CastResponse", { room: true }), { status: 202, headers: { "Quorumglass-Ticket": "given" } });
+  });
+  const cast = (unproved, proved) => {
+    const route = { gateways: ["one"], stripe: 4096, spec: { closesMs: 0 }, unproved: new Set(unproved) };
+    const network = { link: new Link(), listing: { urlsOf: () => route.gateways, look() {} } };
+    const ticketed = new Promise((resolve) => (onTicket = resolve));
+    return deliverOnceProved(ballot, () => [route, network], () => ticketed.then(() => proved), { tickets, onTickets: (all) => (tickets = all) });
+  };
+  await assert.rejects(cast(["old"], "true"), { reason: "BadProof" });
+  await assert.rejects(cast([], "true"), { reason: "BadProof" });
+  assert.ok(urls.every((url) => url.startsWith("one/stub")));
+  await assert.rejects(cast([], "old"), /uploaded/);
+  assert.equal(urls.at(-1), "one/cast?ticket=given");
 });

@@ -31,8 +31,8 @@ export class Evidence {
   }
 
   /** Rebuilds a poll's record from the proof of its milestones, and its gateways' notes. */
-  record(id, { proof, notes }) {
-    const record = assemble(id, this.eras.events(proof ?? {}));
+  record(id, { proof, notes }, events = this.eras.events(proof ?? {})) {
+    const record = assemble(id, events);
     if (!equal(requestDigest(fromHex(this.id), id, record.requested), fromBase64(record.requested.digest))) {
       throw new Error(`the request of poll ${id} is not of this network`);
     }
@@ -41,6 +41,14 @@ export class Evidence {
       return leftInLine;
     });
     return record;
+  }
+
+  /** Returns an open poll's record if an earlier era proves it, and only handovers have come since. Retired keys could forge that. */
+  provisionalRecord(id, { proof }) {
+    const era = this.eras.of(proof?.checkpoint);
+    if (!era || era === this.eras.present || this.eras.mayHaveLost(era)) return undefined;
+    const record = this.record(id, {}, era.log.events(proof));
+    return record.stage === "Voting" ? record : undefined;
   }
 
   /** Returns the hash of a poll's release, as an answer to GetRelease proves it. */

@@ -5,7 +5,7 @@ import { newDraft } from "../form/form.js";
 
 /** @import { Poll, Receipt } from "../../module/quorumglass.js" */
 /**
- * @typedef {{turn: number, code: string, castMs?: number, notice?: import("../../module/quorumglass.js").Notice}} Unseen is a change of a ballot that has yet to come. It has a time while it is cast, and may then replace no later turn than its own.
+ * @typedef {{turn: number, code: string, castMs?: number, notice?: import("../../module/quorumglass.js").Notice}} Unseen is a change of a ballot that has yet to come. It has a time while it is cast, and may then replace no ballot that is counted after that.
  * @typedef {{turn?: number, draft?: object[], isTouched?: boolean, unseen?: Unseen}} State
  */
 

@@ -40,9 +40,10 @@ const canLogShow = (reason) => ["AlreadyVoted", "Revoked", "TooLate", "NotCounte
  * @param {Route} route
  * @param {Network} network
  * @param {Options} [options]
+ * @param {boolean} [isWithheld] has only its stub sent
  */
-export async function deliver(ballot, route, network, options = {}) {
-  const parcel = { ballot, stub: stubOf(ballot), voter: termsOf(ballot), tickets: new Tickets(options.tickets), loneVerdicts: 0 };
+export async function deliver(ballot, route, network, options = {}, isWithheld = false) {
+  const parcel = { ballot, isWithheld, stub: stubOf(ballot), voter: termsOf(ballot), tickets: new Tickets(options.tickets), loneVerdicts: 0 };
   for (;;) {
     const receipt = await new Delivery(parcel, route, network, options).run();
     if (receipt) return receipt;
@@ -79,7 +80,7 @@ class Delivery {
   #isRetrying = false;
 
   /**
-   * @param {{ballot?: Uint8Array, stub: Uint8Array, told?: Set<string>, voter: import("../../crypto/ballot.js").Turn, tickets: Tickets, loneVerdicts: number}} parcel
+   * @param {{ballot?: Uint8Array, isWithheld?: boolean, stub: Uint8Array, told?: Set<string>, voter: import("../../crypto/ballot.js").Turn, tickets: Tickets, loneVerdicts: number}} parcel
    * @param {Route} route
    * @param {Network} network
    * @param {Options} options
@@ -96,7 +97,7 @@ class Delivery {
     const hasGivenTicket = (/** @type {number} */ gateway) => Number(parcel.tickets.hasOneFrom(this.#urls[gateway]));
     if (parcel.voter.turn > 0) order.sort((a, b) => hasGivenTicket(b) - hasGivenTicket(a));
     const own = order.filter((gateway) => route.own?.includes(this.#urls[gateway]));
-    this.#policy = new Policy(order, { own, closes, voters: Number(route.spec.maxVoters ?? 0), roundTrip: network.link.roundTrip, upload: network.link.uploadOf(parcel.ballot?.length ?? 0), isWithheld: !parcel.ballot });
+    this.#policy = new Policy(order, { own, closes, voters: Number(route.spec.maxVoters ?? 0), roundTrip: network.link.roundTrip, upload: network.link.uploadOf(parcel.ballot?.length ?? 0), isWithheld: parcel.isWithheld || !parcel.ballot });
   }
 
   /** Returns nothing if it is to be begun again, as when the poll's gateways have changed. The word of one that the keepers have dropped counts for nothing. */
