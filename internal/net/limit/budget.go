@@ -23,6 +23,8 @@ type Budget struct {
 	used   int
 	owners map[Caller]*owner
 	byHeld owners
+	// hand is the place in byHeld at which [Hold.lookForAPlace] last looked.
+	hand int
 }
 
 // An owner is a caller that has holds.
@@ -41,6 +43,8 @@ type Hold struct {
 	caller Caller
 	evict  func()
 	since  time.Time
+	// claim is set for a connection that is read through an [Input].
+	claim *claim
 
 	// The budget's lock guards the rest.
 	owner   *owner        // nil once released
@@ -62,8 +66,10 @@ func (b *Budget) Used() int {
 
 // Hold returns a hold of nothing, which must be released. If its room goes to another
 // caller, evict is called on that one's goroutine, and must bring the release about.
-func (b *Budget) Hold(caller Caller, evict func()) *Hold {
-	h := &Hold{budget: b, caller: caller, evict: evict, since: time.Now()}
+func (b *Budget) Hold(caller Caller, evict func()) *Hold { return b.hold(caller, evict, nil) }
+
+func (b *Budget) hold(caller Caller, evict func(), claim *claim) *Hold {
+	h := &Hold{budget: b, caller: caller, evict: evict, since: time.Now(), claim: claim}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	h.owner = b.owners[caller]
@@ -78,17 +84,14 @@ func (b *Budget) Hold(caller Caller, evict func()) *Hold {
 
 // Grow reports whether the hold could be made so much larger. In a full budget it can,
 // at the cost of callers that hold much, or have held it long.
-func (h *Hold) Grow(amount int) bool { return h.grow(amount, false) }
+func (h *Hold) Grow(amount int) bool { return h.grow(amount, false, h.rival) }
 
 // Seize is Grow for what must never be turned away, or whoever filled the budget could
 // keep the rest out. If need be it evicts its own caller's oldest hold.
-func (h *Hold) Seize(amount int) { h.grow(amount, true) }
+func (h *Hold) Seize(amount int) { h.grow(amount, true, h.anyRival) }
 
-func (h *Hold) grow(amount int, seize bool) bool {
-	b, rival := h.budget, h.rival
-	if seize {
-		rival = h.anyRival
-	}
+func (h *Hold) grow(amount int, seize bool, rival func(amount int) *Hold) bool {
+	b := h.budget
 	var evicted []*Hold
 	b.mu.Lock()
 	may := func() bool { return h.element != nil && (seize || h.owner.leaving == 0) }

@@ -121,9 +121,7 @@ func (c *Conn) Read(buffer []byte) (n int, err error) {
 	}
 	var inTurn time.Duration
 	if turn != nil {
-		joined := time.Now()
-		<-turn
-		inTurn = time.Since(joined)
+		inTurn = c.claim.wait(func() { <-turn })
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

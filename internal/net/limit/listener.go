@@ -43,7 +43,8 @@ func Listen(inner net.Listener, strangers *Budget) net.Listener {
 	return ListenWith(inner, strangers, nil)
 }
 
-// ListenWith is [Listen] with connections that are read through an [Input].
+// ListenWith is [Listen] with connections that are read through an [Input]. While some wait for
+// their turns, a full budget keeps those, and may turn the new one away. Its budgets must let one caller hold all.
 func ListenWith(inner net.Listener, strangers *Budget, input *Input) net.Listener {
 	if input != nil {
 		input.delays.watch(acceptQueueOf(inner))
@@ -74,7 +75,14 @@ func (l *listener) Accept() (net.Conn, error) {
 			continue
 		}
 		c := &Conn{Conn: inner, listener: l, caller: caller}
-		c.move(l.strangers, caller)
+		if l.input != nil {
+			c.claim = new(claim)
+			c.claim.renew()
+		}
+		if !c.move(l.strangers, caller) {
+			inner.Close()
+			continue
+		}
 		return c, nil
 	}
 }
@@ -85,6 +93,7 @@ type Conn struct {
 	listener *listener
 	caller   Caller
 	trunk    atomic.Pointer[trunk]
+	claim    *claim
 
 	mu       sync.Mutex
 	hold     *Hold
@@ -105,25 +114,45 @@ func (c *Conn) Keep(known *Budget, caller Caller) {
 	}
 }
 
-func (c *Conn) move(to *Budget, caller Caller) {
+// move leaves the connection where it is if it finds no place.
+func (c *Conn) move(to *Budget, caller Caller) (moved bool) {
 	c.mu.Lock()
 	from := c.hold
 	if c.closed || (from != nil && from.budget == to) {
 		c.mu.Unlock()
 		from.Touch()
-		return
+		return true
 	}
-	hold := to.Hold(caller, func() { c.Close() })
-	c.hold = hold
 	c.mu.Unlock()
 
-	if from != nil {
+	hold := to.hold(caller, func() { c.Close() }, c.claim)
+	moved = c.takePlace(hold)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !moved || c.closed || c.hold != from {
+		hold.Release()
+		return false
+	}
+	if c.hold = hold; from != nil {
 		from.Release()
 	}
 	if from != nil && from.budget == c.listener.strangers {
 		c.listener.handshakes.Spend(from.caller, -1)
 	}
-	hold.Seize(1)
+	return true
+}
+
+func (c *Conn) takePlace(hold *Hold) bool {
+	in := c.listener.input
+	if in == nil || in.queue.Waiting() == 0 {
+		hold.Seize(1)
+		return true
+	}
+	placed, displaced := hold.squeezeIn()
+	if displaced || (!placed && hold.budget == c.listener.strangers) {
+		in.delays.note(redialAfter)
+	}
+	return placed
 }
 
 // OnClose has f called once the connection is closed, as it may be to make room for another.
@@ -148,7 +177,9 @@ func (c *Conn) Close() error {
 	}
 	c.closed, c.ahead = true, nil
 	c.chargeAhead(-c.aheadSize)
-	c.hold.Release()
+	if c.hold != nil { // it may be evicted as it takes its first place
+		c.hold.Release()
+	}
 	return c.Conn.Close()
 }
 

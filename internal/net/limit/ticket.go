@@ -56,6 +56,7 @@ func ticketOf(ctx context.Context) *ticket {
 // serve returns an error if the handler's reply, or some of it, was not sent.
 func (t *ticket) serve(r *http.Request, route Route) error {
 	defer t.close()
+	defer t.claim().serve()()
 	if wait := t.allowance.Waste.Take(t.caller, 0); wait > 0 {
 		return t.end(Overloaded("the rate for "+t.allowance.Name+" that are left unread", wait))
 	}
@@ -68,8 +69,8 @@ func (t *ticket) serve(r *http.Request, route Route) error {
 	}
 	// The body is read before any wait, since HTTP/2 would hold it meanwhile at nobody's charge.
 	body, err := t.read(r, route)
-	if err == nil && !route.Urgent {
-		err = t.allowance.Queue.wait(r.Context(), t.allowance, t.caller, route.Rank)
+	if err == nil && !route.Urgent && t.allowance.Queue != nil {
+		t.claim().wait(func() { err = t.allowance.Queue.wait(r.Context(), t.allowance, t.caller, route.Rank) })
 	}
 	if err != nil {
 		return err
@@ -82,6 +83,13 @@ func (t *ticket) serve(r *http.Request, route Route) error {
 		return t.begin()
 	}
 	return nil
+}
+
+func (t *ticket) claim() *claim {
+	if t.conn == nil {
+		return nil
+	}
+	return t.conn.claim
 }
 
 func headerSize(r *http.Request) int {
