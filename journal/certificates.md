@@ -7,3 +7,5 @@
 `autocert` orders a certificate in the first handshake that needs one, and again for clients that want RSA. A stranger could so use up a name's quota of failed orders. Here one loop orders, at the start, and handshakes only read what it has.
 
 **Tested** against Pebble 2.4, with certificates of 45 s: an order, a renewal, and a restart with no authority. That is the package behind a plain HTTPS server, and not a whole gateway. No public authority was tried.
+
+**An external account binding,** which some authorities demand, is `autocert`'s own option. Its key is read from a file, so that no list of processes shows it. It was tested against Pebble with the binding required.

@@ -11,6 +11,8 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Faults across a close lose voters, or leave no warning](faults-across-a-close.md)
 - [A change from another device was lost unwarned](change-from-another-device.md)
 - [A voter with a ticket who falls silent early leaves no warning](silent-ticket-holder.md)
+- [A gateway that is partly cut off or slow has a sound one named](faulty-gateway-has-a-sound-one-named.md)
+- [Seals come late amid replicas' faults](seals-late-amid-replicas-faults.md)
 - [A kill just after a payment's report made the same command pay again](paid-twice-after-the-report.md)
 - [A snapshot that nobody declares is not counted as a lost disk](undeclared-snapshot.md)
 - [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
@@ -45,8 +47,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 These have no test yet:
 
 - [Three changes that began just before a close were lost with no warning](late-commands-lost-unwarned.md)
-- [A gateway that is partly cut off or slow has a sound one named](faulty-gateway-has-a-sound-one-named.md)
-- [Seals come late amid replicas' faults](seals-late-amid-replicas-faults.md)
 
 ## Mended since, or only in earlier versions
 
@@ -117,6 +117,9 @@ These have no test yet:
 ## Mended
 
 - [A meeting's screens and rules disagreed: set aside, the quorum, an extension](set-aside-quorum-and-extension.md)
+- [One poll's opening rush shut out others' voters, with no warning](opening-rush-left-no-warning.md)
+- [A crowd that outnumbered the connections stopped receipts](crowd-outnumbers-the-connections.md)
+- [Large cookies shut a voter out](large-cookies.md)
 - [A shared phone voted as another member](shared-phone-voted-as-another.md)
 - [Older browsers, no storage, a slow clock and escaped links kept voters out](odd-browsers-and-links.md)
 - [One mistyped weight had the others' thousands read as decimals](one-typo-divided-the-weights.md)

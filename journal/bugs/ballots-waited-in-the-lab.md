@@ -39,6 +39,22 @@ Each series had a fresh virtual machine of 32 AMD EPYC cores, and played two wor
 
 Then 11038071 played each alone on a fresh machine, and [both passed three times of three](../what-the-fixes-cost.md#with-the-mended-lab). Of `brownout`'s 100 results, 1, 77 and none warned. It slows a gateway at the close, so that is allowed, but the spread was not traced.
 
-Four of the failed `brownout`s also lost 8 to 18 voters who had tickets, as `NotCounted`. Those were not traced. No run that passed lost any.
+Four of the failed `brownout`s also lost 8 to 18 voters who had tickets, as `NotCounted`. No run that passed lost any. [The lab's stalls explain them](#the-voters-with-tickets).
 
 **Cost.** Up to 8 GiB. On 16 cores the nodes of `brownout` now get less of the processors, and all of the load on time, so its worst tally takes over twice as long. On 32 it took 5.7 to 10.5 s, against 4.9 to 5.4 s in an earlier build, and we do not know why. Other workloads with such a surge were not measured again.
+
+## The voters with tickets
+
+In those runs requests waited a median of 3.3 s in the lab, and a gateway gives up a voter who is silent for 3 s. Their logs had no reasons, so gateways now log one for each voter.
+A small copy of `brownout`, with 4,076 ballots and a slow gateway and replica, was then played twice on four cores.
+
+| The lab | Its worst lag, s | `TooLate` | `NotCounted` | The gateways' reason, in every line |
+|---|--:|--:|--:|---|
+| ran on | 0.1 | 57 | 0 | none was given up |
+| was stopped for 4.5 s at the close | 4.7 | 618 | 216 | free to upload, and fell silent |
+
+So a stall of the lab is enough, and every result warned. `brownout` itself was not played again. To wait W + D for every ticket holder was not chosen, since any closed tab would add 30 s to a tally.
+
+**`TooLate` to a ticket holder** has the same cause. Near a close the first upload leaves beside the stub, so it shows no ticket. If a stall holds it until the seal, the gateway has forgotten the voter, and sees a late ballot. With the ticket it says `NotCounted`. `TestAVoterWhoStallsIsGivenUpAndTheLogSaysWhy` shows both answers. Only the client knows of the ticket, so it is the client that must choose the word.
+
+One cause in the gateway was found by reading: a voter whose connections were turned away counted as silent. That time no longer counts, and `TestSilenceDoesNotCountWhileConnectionsAreTurnedAway` shows it.

@@ -2,16 +2,28 @@
 
 **Found by.** [The final checks](../final-checks-3-1.md) of 8f6264f1. It cost only time.
 
-**Showed, in the simulation.** Four polls with too few ballots were seen to fail 0.09 to 0.37 s past the limit of promise 4: seed 80002212, and `--harsh` 81025870, 81032958 and 81037370.
-In each a gateway died near the close, and a leader was then lost.
+**Showed, in the simulation.** Seven polls were sealed 0.09 to 5.4 s past the limit of promise 4. In each a gateway failed near the close, and so did replicas.
 
-**Cause.** Read from the traces. The gateway's old run holds the poll until it has been silent for W of served time, and an election serves none. In 81037370 the seal came 3.1 s after the next leader.
-In three of the four the gateway was back before the close, so the checker allowed the seal 2 s and not 4. That may be its mistake.
+**Cause.** Each seed was played again at 71e4a018, with every beat printed as the rules took it. Times are seconds from the close.
 
-With `--harsh --long-windows`, 82015263 was 3.2 s past its limit. The ledger and every gateway were out at its close. The seal came W + D after the gateways returned, where the checker counts from the ledger's return. We did not trace why, nor 82018495 and 82025632, which were 5.4 and 1.0 s past theirs after faults of both kinds.
+| Seed | The dead run's last beat is dated | It was logged | The next run was heard | Seal |
+|---|--:|--:|--:|--:|
+| 80002212 | −0.9 | −0.4 | 0.3 | 3.8 |
+| `--harsh` 81025870 | −1.4 | −1.2 | −0.8 | 3.8 |
+| `--harsh` 81037370 | −0.2 | 0.0 | 1.4 | 4.1 |
+| `--harsh` 81032958 | −0.2 | **3.2** | | 6.2 |
+| `--harsh --long-windows` 82015263 | −0.6 | **9.8** | 9.7 | 39.8 |
+| `--harsh --long-windows` 82018495 | −0.5 | **16.1** | 16.3 | 46.3 |
+| `--harsh --long-windows` 82025632 | −3.2 | **8.0** | 1.6 | 31.7 |
 
-**Showed, on real processes.** A record of requests had 27 seals up to 3.3 s past their due time, in mixes that strike replicas or boxes. Some had no gateway under a fault and nobody given up. The mix with no faults had none. **These were not traced,** since the record has no beats.
+- **The first three are the checker's.** The gateway was back before the close, so the checker took it for sound. But its old run holds the poll for W of served time, as the manual says, and the elections that followed served none.
+- **The other four are the product's.** A paused replica or a cut link kept the dead run's last beat. The rules count a run's silence from when it was last logged, or from when the next run was heard, so W and D began again.
 
-**Fix.** None was tried: it was found after the code was frozen.
+**Not mended.** To count from the beat's own date, or to have replicas drop old beats, would lapse a live gateway whose beats are merely slow, and seal its polls without its voters. The wait costs only time, and ends at the last moment.
 
-**Test.** None yet. `quorumglass-lab simulate --harsh --seed 81032958 --trace` shows the first kind.
+**Test.** `TestBugADeadRunsLateBeatHoldsTheSealAgain` is expected to fail.
+
+## Not reproduced
+
+A record of requests on real processes had 27 seals up to 3.3 s past their due time, in mixes that strike replicas or boxes. Some had no gateway under a fault and nobody given up, so neither cause fits those. The record has no beats, and its machine was crowded.
+In 96 runs on simulated time, one or two of three replicas were killed, paused, cut off or slowed for 0.5 to 5.5 s, from up to 4 s before a close. No seal came over 1.3 s after the later of the close and the return of a quorum. Boxes that run apart were not tried.

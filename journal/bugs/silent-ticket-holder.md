@@ -4,8 +4,21 @@
 
 **Showed.** A voter sends a stub 70 s before the close, gets a ticket, and never uploads. The result is clean.
 
-**Cause.** A gateway forgets a voter who has been silent since before the last minute, and stores nothing.
+**Cause.** A gateway forgot a voter who had been silent since before the last minute. Version 3.1 left that open, since a gateway keeps no voters on disk, and since any voter who closed a tab would then put a warning on the result.
 
-**Open.** Nothing was built. To remember every ticket until the close, a gateway would need a disk, or else each restart in a poll's weeks would have to warn. And any voter who closed a tab would put a warning on the result. Such a voter was never told that they were counted, and has over a minute to vote again.
+**Fix.** The second reason was dropped. In an opening rush it is the gateway that sends voters away, and a phone that sleeps through its pause has a ticket and no vote. The warning is true, and says how many.
+A gateway now remembers such a voter's number and turn, and counts them as given up until the log has that turn's row. The same set replaces the count of those forgotten for want of memory, which could never be taken back.
 
-**Test.** `TestBugAVoterWithATicketWhoFallsSilentEarlyLeavesNoWarning` is expected to fail.
+| Weighed | Why not |
+|---|---|
+| Keep the whole voter | Each is looked at every second, makes the others' pauses longer, and takes one of 131,072 places for weeks |
+| Keep only a count | A voter who came back through another gateway would leave a false warning |
+| Count only those who were paused | One whose upload broke has a ticket too, and the promise names the ticket |
+| Sync each ticket to disk | It puts a sync before the ticket, on the path that overload already strains, and a lost disk still forgets |
+| Warn of any restart while a poll is open | Every upgrade would mark every long poll |
+
+**Cost.** In a large poll somebody will often leave between a stub and an upload, so more results warn. The set has 1,048,576 places, and 64 more for each poll. Voters beyond that are only counted.
+
+**Still open.** A restart forgets the set, and warns only in the last minute.
+
+**Test.** `TestAVoterWithATicketWhoFallsSilentEarlyLeavesAWarning`, `TestAVoterWhoComesBackThroughAnotherGatewayLeavesNone` and `TestThoseGivenUpLongAgoCountUntilTheLogHasThem`. `TestBugARestartForgetsAVoterWhoFellSilentEarly` is expected to fail.

@@ -38,7 +38,7 @@ func TestAFullAcceptQueueIsADelayOnlyWhileProcessorsAreShort(t *testing.T) {
 	for busy, want := range map[time.Duration]time.Duration{0: 0, time.Hour: redialAfter} {
 		input := NewInput(NewQueue())
 		ListenWith(inner, NewBudget(1, 1), input)
-		if delay := input.TakeDelay(busy); delay != want {
+		if delay, _ := input.TakeDelay(busy); delay != want {
 			t.Errorf("busy for %v, the delay is %v; want %v", busy, delay, want)
 		}
 	}

@@ -23,7 +23,9 @@ type acceptQueue interface {
 type delays struct {
 	mu      sync.Mutex
 	longest time.Duration
-	queue   acceptQueue
+	// turnedAway says that some connection has had no place.
+	turnedAway bool
+	queue      acceptQueue
 	// ahead counts the connections that were in the queue at the time since, and still are.
 	ahead int
 	since time.Time
@@ -33,6 +35,12 @@ func (d *delays) note(wait time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.longest = max(d.longest, wait)
+}
+
+func (d *delays) turnAway() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.turnedAway = true
 }
 
 func (d *delays) watch(queue acceptQueue) {
@@ -47,9 +55,9 @@ func (d *delays) accepted() {
 	d.ahead = max(0, d.ahead-1)
 }
 
-// TakeDelay returns the longest that a caller has had to wait to be read, since the last call. Busy is for how long
-// the processors have been short. A burst of connections or of bytes costs a stranger little, so it counts for no longer than that.
-func (in *Input) TakeDelay(busy time.Duration) time.Duration {
+// TakeDelay returns the longest that a caller has had to wait to be read, and whether any was turned away, since the last call.
+// Busy is for how long the processors have been short. A burst of connections or of bytes costs a stranger little, so it counts for no longer than that.
+func (in *Input) TakeDelay(busy time.Duration) (delay time.Duration, turnedAway bool) {
 	d := &in.delays
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -57,15 +65,17 @@ func (in *Input) TakeDelay(busy time.Duration) time.Duration {
 	if d.queue != nil {
 		count, full = d.queue.Unaccepted()
 	}
-	if full {
-		d.longest = max(d.longest, redialAfter)
+	if d.ahead > 0 && count > 0 {
+		delay = time.Since(d.since)
+	} else {
+		d.ahead, d.since = count, time.Now()
 	}
-	delay := min(d.longest, busy)
-	if d.longest = 0; d.ahead > 0 && count > 0 {
-		return max(delay, time.Since(d.since))
+	if turnedAway = (full || d.turnedAway) && max(busy, delay) >= redialAfter; turnedAway {
+		delay = max(delay, redialAfter)
 	}
-	d.ahead, d.since = count, time.Now()
-	return delay
+	delay = max(delay, min(d.longest, busy))
+	d.longest, d.turnedAway = 0, false
+	return delay, turnedAway
 }
 
 // noteDelay takes the age of some bytes that have had their turn, and how much of that was the wait for it. Anybody can make

@@ -48,10 +48,11 @@ func TestACrowdsWaitCountsOnlyWhileProcessorsAreShort(t *testing.T) {
 				}()
 			}
 			time.Sleep((crowd + 2) * lookEvery)
-			if got, want := s.input.TakeDelay(busy), min(crowd*lookEvery, busy); got != want {
+			got, _ := s.input.TakeDelay(busy)
+			if want := min(crowd*lookEvery, busy); got != want {
 				t.Errorf("busy for %v, the delay is %v; want %v", busy, got, want)
 			}
-			if again := s.input.TakeDelay(busy); again != 0 {
+			if again, _ := s.input.TakeDelay(busy); again != 0 {
 				t.Errorf("the delay is %v once the crowd has gone", again)
 			}
 		}
@@ -76,7 +77,7 @@ func TestAConnectionsOwnBacklogIsADelayOnlyIfItCarriesVoters(t *testing.T) {
 			go io.Copy(io.Discard, conn.Conn)
 			conn.ahead = []chunk{{[]byte{0}, time.Now().Add(-backlog)}}
 			conn.Read(make([]byte, 1))
-			if delay := s.input.TakeDelay(time.Hour); (delay >= backlog) != c.want || (!c.want && delay > readsPerRequest*lookEvery) {
+			if delay, _ := s.input.TakeDelay(time.Hour); (delay >= backlog) != c.want || (!c.want && delay > readsPerRequest*lookEvery) {
 				t.Errorf("%s connection is %v behind, and the delay is %v", name, backlog, delay)
 			}
 		})
@@ -113,12 +114,12 @@ func TestConnectionsThatAreNotAcceptedAreADelay(t *testing.T) {
 	input.TakeDelay(0)
 	time.Sleep(wait)
 	dial(2)
-	if delay := input.TakeDelay(0); delay < wait {
+	if delay, _ := input.TakeDelay(0); delay < wait {
 		t.Errorf("a connection has waited for %v, and the delay is %v", wait, delay)
 	}
 	conn, _ := listener.Accept()
 	defer conn.Close()
-	if delay := input.TakeDelay(0); delay != 0 {
+	if delay, _ := input.TakeDelay(0); delay != 0 {
 		t.Errorf("the delay is %v, though that connection has been accepted", delay)
 	}
 }

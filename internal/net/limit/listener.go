@@ -150,7 +150,7 @@ func (c *Conn) takePlace(hold *Hold) bool {
 	}
 	placed, displaced := hold.squeezeIn()
 	if displaced || (!placed && hold.budget == c.listener.strangers) {
-		in.delays.note(redialAfter)
+		in.delays.turnAway()
 	}
 	return placed
 }

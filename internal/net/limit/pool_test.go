@@ -75,7 +75,7 @@ func (p *fullPool) admit(from int, inPlaceOf *Conn, isDelay bool) {
 	if (newcomer != nil) != (inPlaceOf != nil) || (inPlaceOf != nil && !inPlaceOf.closed) || p.connections.Used() != 4 {
 		p.t.Fatalf("the newcomer has a place: %v; the pool has %d, and did not close the one that should have gone", newcomer != nil, p.connections.Used())
 	}
-	if delay := p.input.TakeDelay(time.Hour); (delay >= redialAfter) != isDelay {
+	if delay, turnedAway := p.input.TakeDelay(time.Hour); (delay >= redialAfter) != isDelay || turnedAway != isDelay {
 		p.t.Errorf("the delay is %v", delay)
 	}
 	if newcomer != nil {
@@ -152,7 +152,7 @@ func TestAVoterStaysInThePublicPoolIfTheVotersIsFullOfWaiters(t *testing.T) {
 		voters, first, second := NewBudget(1, 1), p.waiting(1), p.waiting(1)
 		first.Keep(voters, first.caller)
 		second.Keep(voters, second.caller)
-		if first.closed || second.closed || voters.Used() != 1 || p.connections.Used() != 1 || p.input.TakeDelay(time.Hour) != 0 {
+		if _, turnedAway := p.input.TakeDelay(time.Hour); turnedAway || first.closed || second.closed || voters.Used() != 1 || p.connections.Used() != 1 {
 			p.t.Errorf("the pools have %d voters and %d others", voters.Used(), p.connections.Used())
 		}
 	})

@@ -1,6 +1,7 @@
 package awaited
 
 import (
+	"maps"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -204,16 +205,61 @@ func TestAVoterWhoseLinkBreaksIsAwaitedForW(t *testing.T) {
 	s.says(0, 0)
 }
 
-func TestOnlyThoseGivenUpInTheLastMinuteCount(t *testing.T) {
-	s := usual(t)
-	s.stub(number(1))
-	s.until(-60_000 - w - 10).stub(number(2))
-	s.until(-60_000 - w).stub(number(3))
-	s.until(0).says(0, 1)
-	s.until(10*v).says(0, 1)
-	s.want(s.reviews.Len() == 1, "the others are forgotten")
+func TestThoseGivenUpLongAgoCountUntilTheLogHasThem(t *testing.T) {
+	s, notice := usual(t), number(6)
+	notice.Turn = AnyChange
+	for _, who := range []Voter{number(1), number(2), number(3), number(4), number(5), notice} {
+		s.stub(who)
+	}
+	s.until(-10_000).want(s.reviews.Len() == 0, "only their turns are remembered")
+	s.Taken(1, 1, 0, false)
+	s.upload(number(2))
+	s.stub(number(3))
+	s.Barred(number(3))
+	s.until(0).says(1, 3)
+	s.want(s.stub(number(4)) == Late, "one who comes back without their ticket is late")
+	s.says(1, 3)
+	s.stub(number(5), -200_000)
+	s.says(2, 2)
+	s.Taken(1, notice.Serial, 1, false)
+	s.Taken(1, 2, 0, false)
+	s.until(10*v).says(0, 2)
 	s.SetTerms(1, Terms{ClosesMs: closeMs, Ended: true})
-	s.want(s.reviews.Len()+len(s.polls)+len(s.listed)+s.peopled == 0, "nothing is left of the poll")
+	s.want(s.reviews.Len()+len(s.polls)+len(s.listed)+s.peopled+s.gone == 0, "nothing is left of the poll")
+}
+
+func TestThoseGivenUpLongAgoTakeBoundedMemory(t *testing.T) {
+	const days = 24 * 3600_000
+	s := newStory(t, &Terms{ClosesMs: days, Whole: true})
+	s.SetTerms(2, Terms{ClosesMs: closeMs + days, Whole: true})
+	for serial := range uint32(1000) {
+		s.until(s.now + 1000).stub(number(serial))
+	}
+	s.until(s.now + 100_000).stub(Voter{Poll: 2})
+	s.until(s.now+100_000).want(s.gone == 100*goneFactor+1, "one poll fills the memory, and leaves another its own")
+	s.Taken(2, 0, 0, false)
+	s.now = days
+	s.until(days+1).says(0, 1000)
+	s.want(len(s.Beat().Polls) == 1, "the other poll's warning was taken back")
+}
+
+func TestEachLossIsToldWithItsCause(t *testing.T) {
+	s, told := usual(t), map[uint32]string{}
+	s.cfg.GaveUp = func(loss Loss) { told[loss.Serial] += loss.Why }
+	s.until(-1000).stub(number(1))
+	s.stub(number(2))
+	s.Pause(number(2), Timely, time.Minute, 1)
+	s.hold(number(3))
+	s.upload(number(4))
+	s.until(100).stub(number(5))
+	s.until(2*v).says(1, 3)
+	want := map[uint32]string{
+		1: "they were free to upload, and fell silent", 2: "they found no room, and did not come back",
+		3: "they were still heard, but sent no whole ballot while there was room",
+	}
+	if !maps.Equal(told, want) {
+		t.Errorf("got %v", told)
+	}
 }
 
 func TestTimeInWhichTheGatewayStoodStillDoesNotCount(t *testing.T) {

@@ -15,16 +15,21 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/gateway"
 )
 
+const queueLength = 4096
+
 // A crowdedListener has connections in its queue that the gateway does not get to, while its knocks pass.
 type crowdedListener struct {
 	net.Listener
 	crowd *atomic.Int64
 }
 
-func (l crowdedListener) Unaccepted() (count int, full bool) { return int(l.crowd.Load()), false }
+func (l crowdedListener) Unaccepted() (count int, full bool) {
+	count = int(l.crowd.Load())
+	return count, count == queueLength
+}
 
 // runCrowded gives a test what keeps a crowd waiting at the first gateway, between two times from a poll's close.
-func runCrowded(t *testing.T, test func(r *rig, crowdAt func(p *poll, from, until time.Duration))) {
+func runCrowded(t *testing.T, size int64, test func(r *rig, crowdAt func(p *poll, from, until time.Duration))) {
 	var crowd atomic.Int64
 	run(t, bubble.Config{Gateway: func(node *bubble.Node, c *gateway.Config) {
 		if node.Index == 0 {
@@ -33,7 +38,7 @@ func runCrowded(t *testing.T, test func(r *rig, crowdAt func(p *poll, from, unti
 	}}, func(r *rig) {
 		test(r, func(p *poll, from, until time.Duration) {
 			p.at(from)
-			crowd.Store(4000)
+			crowd.Store(size)
 			p.at(until)
 			crowd.Store(0)
 		})
@@ -52,7 +57,7 @@ func TestAResultWarnsIfCallersWaitedToBeRead(t *testing.T) {
 		"for over W, well before the close":  {-12_000 * ms, -8000 * ms, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runCrowded(t, func(r *rig, crowdAt func(*poll, time.Duration, time.Duration)) {
+			runCrowded(t, queueLength/2, func(r *rig, crowdAt func(*poll, time.Duration, time.Duration)) {
 				p := r.poll(15 * time.Second)
 				r.cast(1, p.ballot(0)).receipt()
 				crowdAt(p, c.from, c.until)
@@ -66,7 +71,7 @@ func TestAResultWarnsIfCallersWaitedToBeRead(t *testing.T) {
 }
 
 func TestAPollThatFailsForTooFewBallotsSaysThatVotersWereShutOut(t *testing.T) {
-	runCrowded(t, func(r *rig, crowdAt func(*poll, time.Duration, time.Duration)) {
+	runCrowded(t, queueLength/2, func(r *rig, crowdAt func(*poll, time.Duration, time.Duration)) {
 		quiet, crowded := r.poll(open), r.poll(2*open)
 		crowdAt(crowded, -2*time.Second, 0)
 		for p, want := range map[*poll]bool{quiet: false, crowded: true} {
@@ -76,5 +81,16 @@ func TestAPollThatFailsForTooFewBallotsSaysThatVotersWereShutOut(t *testing.T) {
 				r.t.Errorf("got %v; want a failure that warns: %v", err, want)
 			}
 		}
+	})
+}
+
+func TestSilenceDoesNotCountWhileConnectionsAreTurnedAway(t *testing.T) {
+	runCrowded(t, queueLength, func(r *rig, crowdAt func(*poll, time.Duration, time.Duration)) {
+		p := r.poll(open, func(spec *api.JobSpec) { spec.DecryptWindowMs = 60_000 })
+		data := p.ballot(0)
+		p.at(-time.Second)
+		ticket := r.stub(0, data).room()
+		crowdAt(p, -time.Second, 8*time.Second)
+		r.cast(0, data, ticket).receipt()
 	})
 }

@@ -130,7 +130,7 @@ func (d *desk) isDeaf() bool { return d.losesBeats() || !time.Now().After(d.deaf
 
 // mindReach gives voters as long to come back as they were cut off, up to V. Their tries, like TCP's, have grown that far apart.
 func (d *desk) mindReach() {
-	if now := time.Now(); d.book.MayBeOutOfReach() {
+	if now := time.Now(); d.book.MayBeOutOfReach() || now.Sub(d.turnedAwayAt) < d.env.Retry {
 		d.deafUntil = now.Add(min(now.Sub(d.reached), intake.V))
 	} else {
 		d.reached = now
@@ -139,7 +139,10 @@ func (d *desk) mindReach() {
 
 // mindDelay tells the logbook how long callers have waited to be read.
 func (d *desk) mindDelay() {
-	delay := d.env.TakeDelay(time.Since(d.env.input.Since()))
+	delay, turnedAway := d.env.TakeDelay(time.Since(d.env.input.Since()))
+	if turnedAway {
+		d.turnedAwayAt = time.Now()
+	}
 	if d.book.Delayed(delay) && time.Since(d.delayLogged) >= intake.V {
 		d.delayLogged = time.Now()
 		d.env.Log.Warn("this gateway is too busy to read its voters in time, so the results of polls that close now will warn; give it more processors, or add a gateway", "delay", delay)

@@ -251,19 +251,6 @@ func changeATakenTurn(t *testing.T, closesIn time.Duration, meanwhile func(*rig)
 	})
 }
 
-func TestBugAVoterWithATicketWhoFallsSilentEarlyLeavesNoWarning(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	run(t, bubble.Config{}, func(r *rig) {
-		p := r.poll(intake.Lead + 10*time.Second)
-		r.cast(0, p.ballot(0)).receipt()
-		if ticket := r.stub(0, p.ballot(1)).room(); ticket != "" && p.sealed(1, 0, prompt) == nil {
-			r.t.Error("a voter with a ticket is not counted, and the seal does not warn")
-		}
-	})
-}
-
 func TestBugAReceiptThatIsReadInABriefStallLeavesAWarning(t *testing.T) {
 	if bugtest.Open(t) {
 		return

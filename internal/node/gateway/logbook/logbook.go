@@ -4,6 +4,7 @@ package logbook
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -196,6 +197,34 @@ func (b *Book) Forget(closesMs int64) {
 	})
 	// A voter whose look-up failed earlier has had time to repeat it. Anybody can make one in an outage.
 	maps.DeleteFunc(b.misses, func(_ topic, missed span) bool { return missed.untilMs < closesMs-intake.W.Milliseconds() })
+}
+
+// Near describes the breaks and the missed look-ups that may have counted against a poll, by milliseconds from its close.
+func (b *Book) Near(closesMs int64, numbers ...uint64) (evidence []string) {
+	add := func(what string, s span) {
+		if s.untilMs >= closesMs-intake.Lead.Milliseconds() {
+			evidence = append(evidence, fmt.Sprintf("%s from %d to %d", what, s.fromMs-closesMs, s.untilMs-closesMs))
+		}
+	}
+	for _, g := range b.Service().Breaks {
+		switch at := (span{g.FromMs, g.UntilMs}); string(g.Gateway) {
+		case string(b.cfg.Key):
+			add("this gateway stood still, was behind or was out of reach", at)
+		case string(intake.MostKeepers[:]):
+			add("most keepers were silent", at)
+		default:
+			add(fmt.Sprintf("knocks at gateway %.4x failed or were late", g.Gateway), at)
+		}
+	}
+	for _, number := range slices.Compact(numbers) {
+		for what, t := range map[string]topic{"the poll or its roll": {number, false}, "a ballot to change": {number, true}} {
+			if missed, ok := b.misses[t]; ok {
+				add("look-ups of "+what+" failed", missed)
+			}
+		}
+	}
+	slices.Sort(evidence)
+	return evidence
 }
 
 // Service returns the evidence as it stands, without the shards.
