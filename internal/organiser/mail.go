@@ -105,6 +105,15 @@ func (d *Desk) setTested(server post.Server, tested bool) error {
 
 // SendTest sends a poll's invitation, with the poll's public page in place of the links.
 func (d *Desk) SendTest(ctx context.Context, id, to string) error {
+	return d.sendTest(ctx, id, to, func(w Wording) Text { return w.Invitation })
+}
+
+// SendTestReminder is [Desk.SendTest] for the other message.
+func (d *Desk) SendTestReminder(ctx context.Context, id, to string) error {
+	return d.sendTest(ctx, id, to, func(w Wording) Text { return w.Reminder })
+}
+
+func (d *Desk) sendTest(ctx context.Context, id, to string, choose func(Wording) Text) error {
 	address, err := mail.ParseAddress(to)
 	if err != nil {
 		return Problem("Give an address for the test message, such as your own.")
@@ -117,7 +126,7 @@ func (d *Desk) SendTest(ctx context.Context, id, to string) error {
 	if err != nil {
 		return err
 	}
-	m := i.fill(i.Wording.Invitation, Voter{Member: Member{Voter: roll.Voter{Name: address.Name, Email: address.Address}}}, i.summary().Page, i.summary().Page)
+	m := i.fill(choose(i.Wording), Voter{Member: Member{Voter: roll.Voter{Name: address.Name, Email: address.Address}}}, i.summary().Page, i.summary().Page)
 	m.ID, m.Subject = rand.Text(), "[Test] "+m.Subject
 	connection, err := d.dialer.dial(ctx, d, settings.Server)
 	if err != nil {

@@ -64,6 +64,9 @@ func (p *Poll) request(g *client.Genesis, build func(plan.Poll) (*api.JobSpec, e
 		}
 		return nil, problemf("%s Under Voters, choose no column for them.", sentence(err.Error()))
 	}
+	if api.ReasonOf(err) != api.Reason_REASON_UNSPECIFIED {
+		return nil, Problem(Explain(err))
+	}
 	if err != nil {
 		return nil, Problem(sentence(err.Error()))
 	}

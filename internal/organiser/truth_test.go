@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
+	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/post"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
 func TestTheConsoleSaysWhatIsSo(t *testing.T) {
@@ -31,6 +33,17 @@ func TestTheConsoleSaysWhatIsSo(t *testing.T) {
 			m := i.fill(Text{Body: "{link}"}, v, "https://a.example/vote#one", "")
 			if m.Body != "https://a.example/vote#one" || !strings.Contains(m.HTML, `"https://a.example/vote#one&amp;name=Zo%C3%AB%20%231%20%26%20Co."`) {
 				o.Error(m.Body, m.HTML)
+			}
+		},
+		"a draft is refused in the organiser's words": func(o *office) {
+			c, err := o.connect()
+			o.must(err)
+			for _, option := range []plan.Option{{Text: "Ada", Link: "example.org/ada"}, {Text: "Ada", Description: strings.Repeat("a", 5000)}} {
+				p := newPoll(plan.Poll{Closes: "1h", Questions: []plan.Question{{Text: "Who?", Options: []plan.Option{option, {Text: "Bo"}}}}})
+				_, err := p.requestFor(c.Genesis(), &Import{roll: roll.Roll{{Name: "Cy", Weight: 1}}}, make([]byte, 32))
+				if said := Explain(err); !strings.HasPrefix(said, "Option 1 of question 1: its") {
+					o.Error(said)
+				}
 			}
 		},
 		"a replacement that was never begun": func(o *office) {

@@ -29,6 +29,7 @@ func WriteReport(w io.Writer, result *observing.Result) error {
 		"label":    groupResult.label,
 		"rows":     QuestionResult.reportRows,
 		"matrix":   QuestionResult.matrixText,
+		"stages":   QuestionResult.reportStages,
 	}).Parse(reportHTML)
 	if err != nil {
 		return err
@@ -75,8 +76,14 @@ func (q QuestionResult) matrixText() string {
 		q.writeMatrix(&text, q.Steps, func(option, step int) any { return q.Options[option].Counts[step] })
 	case question.Ranking:
 		q.writePairs(&text)
-	case question.STV:
-		q.stages.WriteText(&text)
 	}
 	return text.String()
+}
+
+// reportStages has tables of cells, in which a long name wraps by itself. In lines of text it would push the figures out of their columns.
+func (q QuestionResult) reportStages() map[string]any {
+	if q.rule.Kind != question.STV {
+		return nil
+	}
+	return map[string]any{"Steps": q.stages.steps(), "Tables": q.stages.tables()}
 }

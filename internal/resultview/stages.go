@@ -40,38 +40,53 @@ func (t StageTable) steps() []string {
 		if len(stage.Elected) > 0 {
 			steps[i] += ". Elected: " + t.names(stage.Elected...)
 		}
+		steps[i] = fmt.Sprintf("Stage %d: %s", i+1, steps[i])
 	}
 	return steps
 }
 
-func (t StageTable) WriteText(w io.Writer) {
-	for i, step := range t.steps() {
-		fmt.Fprintf(w, "Stage %d: %s\n", i+1, step)
-	}
+// tables returns the totals as rows of cells, a few stages to a table. The first row and column have the labels.
+func (t StageTable) tables() (tables [][][]string) {
 	const stagesAcross = 5
 	for from := 0; from < len(t.Stages); from += stagesAcross {
+		row := func(label string, value func(stage int) any) []string {
+			cells := []string{label}
+			for stage := from; stage < min(from+stagesAcross, len(t.Stages)); stage++ {
+				cells = append(cells, fmt.Sprint(value(stage)))
+			}
+			return cells
+		}
+		rows := [][]string{row("", func(stage int) any { return fmt.Sprint("Stage ", stage+1) })}
+		for option := range t.Candidates {
+			rows = append(rows, row(t.names(option), func(stage int) any { return t.Stages[stage].Totals[option] }))
+		}
+		tables = append(tables, append(rows, row("(quota)", func(stage int) any { return t.Stages[stage].Quota })))
+	}
+	return tables
+}
+
+func (t StageTable) WriteText(w io.Writer) {
+	for _, step := range t.steps() {
+		fmt.Fprintln(w, step)
+	}
+	for _, rows := range t.tables() {
 		fmt.Fprintln(w)
-		display.Table(w, func(w io.Writer) { t.writeColumns(w, from, min(from+stagesAcross, len(t.Stages))) })
+		display.Table(w, func(w io.Writer) { writeCells(w, rows) })
 	}
 }
 
-func (t StageTable) writeColumns(w io.Writer, from, to int) {
-	width := len(fmt.Sprint("Stage ", to)) // one for all lines the points up
-	for _, stage := range t.Stages[from:to] {
-		for _, total := range stage.Totals {
-			width = max(width, len(total.String()), len(stage.Quota.String()))
+func writeCells(w io.Writer, rows [][]string) {
+	var width int // one for all lines the points up
+	for _, row := range rows {
+		for _, cell := range row[1:] {
+			width = max(width, len(cell))
 		}
 	}
-	row := func(label string, value func(stage int) any) {
-		fmt.Fprint(w, label)
-		for stage := from; stage < to; stage++ {
-			fmt.Fprintf(w, "\t%*v", width, value(stage))
+	for _, row := range rows {
+		fmt.Fprint(w, row[0])
+		for _, cell := range row[1:] {
+			fmt.Fprintf(w, "\t%*s", width, cell)
 		}
 		fmt.Fprintln(w)
 	}
-	row("", func(stage int) any { return fmt.Sprint("Stage ", stage+1) })
-	for option := range t.Candidates {
-		row(t.names(option), func(stage int) any { return t.Stages[stage].Totals[option] })
-	}
-	row("(quota)", func(stage int) any { return t.Stages[stage].Quota })
 }

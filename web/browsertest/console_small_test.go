@@ -124,7 +124,18 @@ func TestTheConsoleTellsOnlyOfMailThatWent(t *testing.T) {
 	}
 	o.launchAsItIs()
 	o.fill("mail-from", "polls@example.org", "mail-host", "127.0.0.1", "mail-port", fmt.Sprint(box.Port), "mail-per_minute", "6000", "test-to", "clerk@example.org")
-	o.click("#send-test", "#remind", "#confirm")
+	o.click("#wording")
+	o.fill("reminder-subject", "For {Name}")
+	o.click("#save-wording")
+	o.await("dialog .outcome", "Nothing is filled in for {Name}")
+	o.click("#close", "#send-test", "#test-reminder", "#send-test-reminder")
+	o.await("#outcome", "A test of the reminder was sent")
+	if len(received("[Test] Reminder")) != 1 {
+		t.Error("no test of the reminder came")
+	}
+	o.click("#remind")
+	o.await("dialog", "No invitation has gone from here")
+	o.click("#confirm")
 	if !eventually(func() bool { return len(received("Reminder")) == 5 }) {
 		t.Fatalf("%d of 5 were reminded", len(received("Reminder")))
 	}

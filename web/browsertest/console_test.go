@@ -301,7 +301,10 @@ func (o *office) publish() {
 	wantAll(o.t, string(saved), o.cli(o.t, "results", "2", "--csv"))
 	o.cli(o.t, "audit", o.download("#archive", "poll-2.zip"))
 	report := o.opened("#report")
-	wantAll(o.t, report.text("main"), "A library", "48 of 4926 voted", "South bank: 12 voted", "Withheld")
+	wantAll(o.t, report.text("main"), "A library", "48 of 4926 voted", "South bank: 12 voted", "Withheld", "found no fault")
+	if strings.Contains(report.text("main"), "on trust") {
+		o.t.Error("the report takes on trust what the audit has checked")
+	}
 	report.inspect("console-report")
 
 	public := o.browser.open(o.t, phone, o.text("#public-page"))

@@ -2,6 +2,8 @@ package browsertest
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -117,4 +119,45 @@ func TestNothingSmallStandsInAVotersWay(t *testing.T) {
 		page.click("button.primary")
 		page.await("main[data-screen=refused] .notice", "Please check your connection")
 	})
+}
+
+func TestAResultWithLongNamesAndManyGroupsFits(t *testing.T) {
+	inBrowser(t)
+	b, m := startBrowser(t), startNetwork(t, "standard", 3, 1).convene(t, 1)
+	const long = "The candidate of the Harbour District Residents' and Ratepayers' Association, northern branch"
+	const perGroup = 3
+	var voters []library.Voter
+	for i := range 9 * perGroup {
+		voters = append(voters, library.Voter{Group: fmt.Sprint("Neighbourhood ", 1+i/perGroup)})
+	}
+	hold := func(question library.Question, voters []library.Voter, answer []int) uint64 {
+		poll := library.Poll{Title: "The board", Questions: []library.Question{question}, Voters: voters, Committee: 3, MinBallots: 1, Closes: time.Now().Add(time.Hour)}
+		if voters[0].Group != "" {
+			poll.GroupMinimum = perGroup
+		}
+		id, links, err := m.chair.Create(t.Context(), m.Treasury, poll)
+		must(t, err)
+		for _, link := range links {
+			_, err := m.chair.Cast(t.Context(), library.Ballot{Link: link, Answers: [][]int{answer}})
+			must(t, err)
+		}
+		m.close(id)
+		_, err = m.chair.Result(t.Context(), id)
+		must(t, err)
+		return id
+	}
+
+	page := b.open(t, 1200, fmt.Sprint(m.gateway, "/results/", hold(library.Question{Options: []string{"The harbour office", "The old boathouse"}}, voters, []int{0}), "/"))
+	page.await(".cross-tab", "Neighbourhood 9")
+	if evaluate[bool](page, `[...document.querySelectorAll(".cross-tab .scrolls")].some(e => e.scrollWidth > e.clientWidth)`) {
+		t.Error("a table of groups is clipped")
+	}
+	page.inspect("nine-groups")
+
+	report := filepath.Join(t.TempDir(), "report.html")
+	ranked := hold(library.Question{Kind: library.STV, Options: []string{long, "Bo", "Cy"}}, make([]library.Voter, 3), placing(3, 0, 1))
+	must(t, os.WriteFile(report, []byte(m.cli(t, "results", fmt.Sprint(ranked), "--html")), 0o600))
+	page = b.open(t, desktop, "file://"+report)
+	page.await(".stages tr:has(td) th[scope=row]", long)
+	page.inspect("long-name")
 }

@@ -101,6 +101,7 @@ func (c *Console) api() http.Handler {
 
 		"PUT /api/polls/{poll}/wording":      c.saver.over("wording", c.readPoll, taking(func(r call, w organiser.Wording) error { return d.SetWording(r.poll, w) })),
 		"POST /api/polls/{poll}/test":        taking(func(r call, to string) error { return d.SendTest(r.ctx, r.poll, to) }),
+		"POST /api/polls/{poll}/reminder":    taking(func(r call, to string) error { return d.SendTestReminder(r.ctx, r.poll, to) }),
 		"POST /api/polls/{poll}/invite":      func(r call) (any, error) { return nil, d.Invite(r.poll) },
 		"PUT /api/polls/{poll}/paused":       taking(func(r call, paused bool) error { return d.Pause(r.poll, paused) }),
 		"POST /api/polls/{poll}/reminders":   taking(c.remind),

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/web"
 )
@@ -91,9 +93,21 @@ func (c *Console) resultFile(w http.ResponseWriter, r *http.Request, poll string
 			io.WriteString(w, organiser.ByteOrderMark)
 		}
 	}
+	if finding, isAudited := findings[status.Archive.Audit]; isAudited && r.PathValue("ext") == "html" {
+		content = trustSection.ReplaceAllLiteral(content, []byte(finding))
+	}
 	_, err = w.Write(content)
 	return err
 }
+
+// A report is saved with the result, before the audit. So it says what it takes on trust, and the audit's finding replaces that.
+var (
+	trustSection = regexp.MustCompile(`(?s)<section id="trust">.*</section>`)
+	findings     = map[audit.Verdict]string{
+		audit.OK:     `<p>The organiser's computer has also audited the poll's archive, vote by encrypted vote, and found no fault. Whoever has the archive can do the same, with <code>quorumglass&nbsp;audit</code>.</p>`,
+		audit.Faulty: `<p class="warning">The organiser's computer has audited the poll's archive, and found a fault. Do not rely on these figures.</p>`,
+	}
+)
 
 func (c *Console) votersFile(w http.ResponseWriter, r *http.Request, poll string) error {
 	status, err := c.desk.Status(poll)

@@ -35,3 +35,12 @@ func TestParseTime(t *testing.T) {
 		}
 	}
 }
+
+func TestAVoterMayPickAsManyAsThereAreSeats(t *testing.T) {
+	for want, most := range map[uint32]*uint32{3: nil, 1: new(uint32(1))} {
+		q, err := Question{Text: "The board", Options: Options("Ada", "Bo", "Cy", "Dee"), Seats: 3, Max: most}.question()
+		if err != nil || q.Min != 1 || q.Max != want {
+			t.Errorf("want 1 to %d picks, got %v, %v", want, q, err)
+		}
+	}
+}

@@ -27,6 +27,9 @@ func (c *Connection) greet(s Server) error {
 	if _, replied := errors.AsType[*smtp.SMTPError](err); replied {
 		return blame(err, Busy, Outage, "The mail server will not talk to this computer, which gave its name as "+s.Hello+".")
 	}
+	if errors.Is(err, net.ErrClosed) { // as it is once patience has run out
+		return fail(Outage, "The mail server took the connection, and then did not answer. It may be overloaded, or this may not be its port, which is usually 587 or 465.")
+	}
 	if err != nil {
 		return fail(Outage, "No encrypted connection could be made to the mail server (%v). Its port is usually 587 or 465.", err)
 	}

@@ -7,6 +7,7 @@ import (
 	"net/mail"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/emersion/go-smtp"
 )
@@ -35,6 +36,23 @@ func TestNothingGoesToAnotherComputerInTheClear(t *testing.T) {
 	defer conn.Close()
 	err = (&Connection{conn: conn}).greet(Server{Hello: "example.org", Host: "mail.example.org", Port: 25})
 	if err == nil || !strings.Contains(err.Error(), "No encrypted connection") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAServerThatHangsIsNotBlamedOnEncryption(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0") // which accepts nobody
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &Connection{conn: conn}
+	defer c.limit(t.Context(), 10*time.Millisecond)()
+	if err := c.greet(Server{Hello: "example.org", Host: "mail.example.org", Port: 25}); err == nil || !strings.Contains(err.Error(), "did not answer") {
 		t.Errorf("got %v", err)
 	}
 }

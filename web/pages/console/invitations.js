@@ -24,7 +24,7 @@ export async function invitationsTab({ home, poll, path, latest }) {
           h("details", { open: !mail.host || (!mail.tested && !home.demo) }, h("summary", "Mail server"), h("div.stack", mailFields(mail))),
           editing(test, "test").text("to", "Your own address", "The test's link cannot vote. It opens the poll's public page.", { type: "email", required: true }))),
       card("2. Send the invitations", null, live(sending)),
-      !poll.is_roll && card("3. Remind those who have not voted", null, live(async () => reminders(await latest(), await get("mail"), path))),
+      !poll.is_roll && card("3. Remind those who have not voted", null, live(async () => reminders(await latest(), await get("mail"), path, test))),
     ),
     h("div.stack",
       card("Backup", null,
@@ -82,21 +82,25 @@ function sendingState({ id, inviting, paused, voters, messages, progress, sendin
   ];
 }
 
-function reminders(poll, mail, path) {
+function reminders(poll, mail, path, test) {
   const { inviting, reminders, voters, voted, closes_ms, progress: { reminding } } = poll;
   if (!inviting && !mail.tested) return h("p.muted", "Send a test message first.");
   const set = (due_ms) => api("POST", `${path}/reminders`, { due_ms });
-  const now = () => confirm("Send a reminder now?", `${count(voters - voted, "voter has", "voters have")} not voted. Each who has an address gets their link again.`, "Send the reminder", () => set());
+  const uninvited = !inviting && !poll.roll && notice("warn", "No invitation has gone from here", "Unless voters had their links in another way, this would be the first that they hear of the poll. Send the invitations first.");
+  const asked = [uninvited, h("p", `${count(voters - voted, "voter has", "voters have")} not voted. Each who has an address gets their link.`)];
+  const now = () => confirm("Send a reminder now?", asked, uninvited ? "Send it all the same" : "Send the reminder", () => set());
+  const sendTest = () => api("POST", `${path}/reminder`, test.to).then(closeDialog).then(() => `A test of the reminder was sent to ${test.to}.`);
+  const preview = () => dialog("Test the reminder", form("send-test-reminder", "Send it to me", sendTest, editing(test, "preview").text("to", "Your own address", "", { type: "email", required: true })));
   const later = () => {
     const when = { at: localInput((Date.now() + closes_ms) / 2) };
-    dialog("Remind them later", form("set-reminder", "Set the reminder", () => set(new Date(when.at).getTime()).then(closeDialog),
+    dialog("Remind them later", form("set-reminder", "Set the reminder", () => set(new Date(when.at).getTime()).then(closeDialog), uninvited,
       editing(when, "reminder").text("at", "Date and time", `In your time zone, ${zone}. If the console is not running then, the reminder goes at its next start.`, { type: "datetime-local", required: true })));
   };
   const row = ({ due_ms, queued_ms, done, missed, messages }) => h("div.actions.spread-out",
     h("span", date(queued_ms ?? due_ms), h("span.muted", " · ", missed ? "the poll closed first" : done ? `queued for ${count(messages, "voter")}` : "to come")),
     !done && button(null, ".slight", ["Call off", date(due_ms)], () => api("DELETE", `${path}/reminders`, { due_ms })));
   return [
-    h("div.actions", button("remind", "", "Remind them now", now), button("remind-later", "", "At a set time…", later)),
+    h("div.actions", button("remind", "", "Remind them now", now), button("remind-later", "", "At a set time…", later), button("test-reminder", ".slight", "Send yourself a test…", preview)),
     reminders?.length > 0 && h("div.stack.tight", { id: "reminders" }, reminders.map(row),
       reminding > 0 && h("p.small", `${count(reminding, "reminder is", "reminders are")} waiting${whyWaiting(poll, mail)}`)),
   ];
