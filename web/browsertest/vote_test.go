@@ -159,7 +159,7 @@ func (w *world) voteByKeyboard(t *testing.T) {
 	pass := w.pass(w.openPoll, 1)
 	page := w.phone(t).booth(pass)
 	page.await("main[data-screen=questions] h1:focus", "")
-	page.do(chromedp.KeyEvent(kb.Tab + kb.Tab + kb.ArrowDown + kb.ArrowDown + kb.ArrowDown + // blank
+	page.do(chromedp.KeyEvent(kb.Tab + kb.Tab + kb.Tab + kb.ArrowDown + kb.ArrowDown + kb.ArrowDown + // past the contact and the warning, to blank
 		kb.Tab + kb.Tab + " " + kb.Tab + // the second street
 		kb.Tab + kb.ArrowRight + kb.Tab + " " + // scores of 1 and 0
 		kb.Tab + kb.Enter))
