@@ -44,3 +44,17 @@ to be cosigned and for its parts, which is one round trip (reasoned).
   So a keeper notes the cards that it dealt to, and refuses any others.
 - **The seed is erased at the end**, which also makes the command refuse to run again. Otherwise running it after a lost disk would stamp a blank folder as a founder's, and that replica would vote with no memory.
 - `found alone` runs the same three rounds for every keeper, so there is one way to found a network, and every test uses it.
+
+## Beacons on several processors
+
+A replica made its parts and combined beacons on one goroutine, which bounded the draws a second however many cores it had. One beacon for each tick's requests would lift that, but both verifiers of version 3.1 would call every committee wrong, and a leader that picks the batch could get two beacons and choose. So the format stays, and a replica now works on as many of the oldest jobs at once as half its processors.
+
+`go test ./internal/node/ledger/drawing -run NONE -bench Rush -benchtime 1x` signs and combines 200 jobs at k = 3 of 5. On four Xeon cores of a crowded machine, in three runs:
+
+| At once | Draws a second |
+|--:|---|
+| 1, as before | 144, 170, 202 |
+| 2 | 247, 224, 300 |
+| 4 | 447, 435, 443 |
+
+That is the table alone. A whole network's rush was not timed, and its pacer may hold draws back first.

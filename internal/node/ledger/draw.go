@@ -41,8 +41,8 @@ func (n *node) hearParts(from int, data []byte) {
 	}
 }
 
-// A drawer drives package drawing's table. It makes beacons one at a time, oldest
-// first, so a rush of requests takes one processor and its first jobs start at once.
+// A drawer drives package drawing's table. It makes beacons a few at a time, oldest
+// first, so a rush of requests leaves half of the processors free, and its first jobs start at once.
 type drawer struct {
 	*node
 	table *drawing.Table
@@ -61,6 +61,8 @@ func (n *node) draw(ctx context.Context) {
 		Replicas: len(n.genesis.Replicas),
 		Part:     n.secrets.Beacon.Part,
 		Combine:  n.checker.Beacons().Combine,
+		Width:    n.drawWidth,
+		Each:     sideBySide,
 	})}
 	d.pacer = backlog.NewPacer(func() backlog.View {
 		return backlog.View{Open: n.busyJobs(), Now: n.replica.Now(), RoundTrip: n.replica.Status().RoundTrip, Lag: n.load.Lag()}
@@ -146,4 +148,14 @@ func (d *drawer) drawJob(ctx context.Context, record *api.Job, beacon *api.Beaco
 	draw := &rulespb.Draw{Entries: []*rulespb.Draw_Entry{{Job: record.Id, Beacon: beacon}}}
 	_, err := d.propose(ctx, &rulespb.Command{Kind: &rulespb.Command_Draw{Draw: draw}})
 	return err
+}
+
+// sideBySide calls work with each number below count, all at once.
+func sideBySide(count int, work func(i int)) {
+	var others sync.WaitGroup
+	defer others.Wait()
+	for i := 1; i < count; i++ {
+		others.Go(func() { work(i) })
+	}
+	work(0)
 }

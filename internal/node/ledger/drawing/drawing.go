@@ -33,6 +33,10 @@ type Config struct {
 	// Part and Combine are those of a [beacon.Share] and a [beacon.Source].
 	Part    func(*api.Requested) []byte
 	Combine func(requested *api.Requested, parts [][]byte) (beacon *api.Beacon, liars []int)
+	// Width is how many calls of those two may be under way at once. Unless it is zero, Each must be set. That calls
+	// work with each number below a count of at most Width, and returns when all have.
+	Width int
+	Each  func(count int, work func(i int))
 }
 
 // A Part is one replica's, of one job's beacon.
@@ -60,7 +64,12 @@ type row struct {
 }
 
 // New returns an empty table.
-func New(cfg Config) *Table { return &Table{cfg: cfg, rows: map[uint64]*row{}} }
+func New(cfg Config) *Table {
+	if cfg.Width == 0 {
+		cfg.Width, cfg.Each = 1, func(_ int, work func(int)) { work(0) }
+	}
+	return &Table{cfg: cfg, rows: map[uint64]*row{}}
+}
 
 func (t *Table) row(job uint64) *row {
 	if t.rows[job] == nil {
@@ -81,12 +90,20 @@ func (r *row) add(from int, part []byte) {
 func (t *Table) Update(waiting []*api.Job, newest, cosigned uint64) (fresh []Part) {
 	t.waiting, t.newest = waiting, newest
 	wanted := make(map[uint64]bool, len(waiting))
+	var due []*api.Job
 	for _, job := range waiting {
 		wanted[job.Id] = true
 		r, request := t.row(job.Id), job.Leaves[0]
 		if request < cosigned && !r.heard[t.cfg.Self] {
-			r.add(t.cfg.Self, t.cfg.Part(job.Requested))
-			fresh = append(fresh, Part{job.Id, r.parts[t.cfg.Self]})
+			due = append(due, job)
+		}
+	}
+	for some := range slices.Chunk(due, t.cfg.Width) {
+		parts := make([][]byte, len(some))
+		t.cfg.Each(len(some), func(i int) { parts[i] = t.cfg.Part(some[i].Requested) })
+		for i, job := range some {
+			t.rows[job.Id].add(t.cfg.Self, parts[i])
+			fresh = append(fresh, Part{job.Id, parts[i]})
 		}
 	}
 	maps.DeleteFunc(t.rows, func(job uint64, _ *row) bool { return job <= newest && !wanted[job] })
@@ -113,24 +130,31 @@ func (t *Table) Receive(from int, parts []Part) {
 	}
 }
 
-// Combine works on the oldest job that has new parts and no beacon, which takes
-// milliseconds. It reports whether there was one, and whose parts it found false.
+// Combine works on the oldest few jobs that have new parts and no beacon, which takes
+// milliseconds. It reports whether that came to anything, and whose parts it found false.
 func (t *Table) Combine() (worked bool, liars []int) {
-	for _, job := range t.waiting {
-		r := t.rows[job.Id]
-		if r.beacon != nil || r.tried {
-			continue
+	untried := slices.DeleteFunc(slices.Clone(t.waiting), func(job *api.Job) bool {
+		return t.rows[job.Id].beacon != nil || t.rows[job.Id].tried
+	})
+	for some := range slices.Chunk(untried, t.cfg.Width) {
+		found := make([][]int, len(some))
+		t.cfg.Each(len(some), func(i int) {
+			r := t.rows[some[i].Id]
+			r.beacon, found[i] = t.cfg.Combine(some[i].Requested, r.parts)
+		})
+		for i, job := range some {
+			r := t.rows[job.Id]
+			r.tried = len(found[i]) == 0
+			for _, replica := range found[i] {
+				r.parts[replica] = nil
+			}
+			worked, liars = worked || r.beacon != nil || !r.tried, append(liars, found[i]...)
 		}
-		r.beacon, liars = t.cfg.Combine(job.Requested, r.parts)
-		r.tried = len(liars) == 0
-		for _, replica := range liars {
-			r.parts[replica] = nil
-		}
-		if r.beacon != nil || len(liars) > 0 {
-			return true, liars
+		if worked {
+			break
 		}
 	}
-	return false, nil
+	return worked, liars
 }
 
 // Beacon returns a waiting job's verified beacon, or nil.

@@ -2,7 +2,9 @@ package drawing
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -13,7 +15,7 @@ import (
 )
 
 // newTable returns the first replica's, in a network where k is 3 of 5.
-func newTable(t *testing.T) (*Table, beacontest.Shares) {
+func newTable(t testing.TB) (*Table, beacontest.Shares) {
 	g := genesis.New("test", "toy")
 	checkpointtest.Enrol(g, 4, 5)
 	shares := beacontest.Enrol(g, 1)
@@ -80,6 +82,73 @@ func TestFalsePartsAreNamedOnceAndStopNothing(t *testing.T) {
 	}
 	if table.Beacon(1) == nil || !slices.Equal(blamed, []int{1, 2}) {
 		t.Errorf("the beacon is %v, and it blames %v", table.Beacon(1), blamed)
+	}
+}
+
+// rush returns a table of some width that has two peers' parts of each job's beacon. One of the second job's is false.
+func rush(t testing.TB, width, jobs int) (*Table, []*api.Job) {
+	table, shares := newTable(t)
+	table.cfg.Width, table.cfg.Each = width, func(count int, work func(int)) {
+		if count > width {
+			t.Errorf("it works on %d jobs at once", count)
+		}
+		var working sync.WaitGroup
+		defer working.Wait()
+		for i := range count {
+			working.Go(func() { work(i) })
+		}
+	}
+	var waiting []*api.Job
+	for id := range uint64(jobs) {
+		job := jobAt(id + 1)
+		waiting = append(waiting, job)
+		for _, from := range []int{1, 2} {
+			table.Receive(from, []Part{{job.Id, shares[from].Part(job.Requested)}})
+		}
+	}
+	table.rows[2].parts[1] = table.rows[1].parts[1]
+	return table, waiting
+}
+
+func TestAWideTableCombinesTheOldestFewAtOnce(t *testing.T) {
+	table, waiting := rush(t, 3, 5)
+	drawn := func() (jobs []uint64) {
+		for _, job := range waiting {
+			if table.Beacon(job.Id) != nil {
+				jobs = append(jobs, job.Id)
+			}
+		}
+		return jobs
+	}
+	if fresh := jobsOf(table.Update(waiting, 5, 6)); !slices.Equal(fresh, []uint64{1, 2, 3, 4, 5}) {
+		t.Errorf("it gives parts of %v", fresh)
+	}
+	if _, liars := table.Combine(); !slices.Equal(drawn(), []uint64{1, 3}) || !slices.Equal(liars, []int{1}) {
+		t.Errorf("the first turn made the beacons of %v, and blames %v", drawn(), liars)
+	}
+	if _, liars := table.Combine(); !slices.Equal(drawn(), []uint64{1, 3, 4, 5}) || liars != nil {
+		t.Errorf("the second made those of %v, and blames %v", drawn(), liars)
+	}
+	if worked, _ := table.Combine(); worked {
+		t.Error("the third found work")
+	}
+}
+
+func BenchmarkARushOfDraws(b *testing.B) {
+	const jobs = 200
+	for _, width := range []int{1, 2, 4} {
+		b.Run(fmt.Sprint("width=", width), func(b *testing.B) {
+			for range b.N {
+				b.StopTimer()
+				table, waiting := rush(b, width, jobs)
+				b.StartTimer()
+				table.Update(waiting, jobs, jobs+1)
+				for worked := true; worked; {
+					worked, _ = table.Combine()
+				}
+			}
+			b.ReportMetric(jobs*float64(b.N)/b.Elapsed().Seconds(), "draws/s")
+		})
 	}
 }
 
