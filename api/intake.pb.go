@@ -302,7 +302,10 @@ type Service struct {
 	// By rising number, one for each.
 	Misses []*Service_Miss `protobuf:"bytes,4,rep,name=misses,proto3" json:"misses,omitempty"`
 	// The shards at which the run's latest try found fewer than Q boxes that work, by rising index.
-	ShardsOut     []uint32 `protobuf:"varint,5,rep,packed,name=shards_out,json=shardsOut,proto3" json:"shards_out,omitempty"`
+	// A run may leave out those that have no closed job. From edition 5 no job is sold into one that every live run names.
+	ShardsOut []uint32 `protobuf:"varint,5,rep,packed,name=shards_out,json=shardsOut,proto3" json:"shards_out,omitempty"`
+	// From edition 5: the shards for which its voters are waiting for room, by rising index.
+	ShardsCrowded []uint32 `protobuf:"varint,300,rep,packed,name=shards_crowded,json=shardsCrowded,proto3" json:"shards_crowded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,6 +371,13 @@ func (x *Service) GetMisses() []*Service_Miss {
 func (x *Service) GetShardsOut() []uint32 {
 	if x != nil {
 		return x.ShardsOut
+	}
+	return nil
+}
+
+func (x *Service) GetShardsCrowded() []uint32 {
+	if x != nil {
+		return x.ShardsCrowded
 	}
 	return nil
 }
@@ -1325,6 +1335,8 @@ type GetBoxStatusResponse struct {
 	LeaverSilent bool `protobuf:"varint,23,opt,name=leaver_silent,json=leaverSilent,proto3" json:"leaver_silent,omitempty"`
 	// The latest edition of the rules that it can run. Zero stands for 3.
 	LatestEdition uint32 `protobuf:"varint,24,opt,name=latest_edition,json=latestEdition,proto3" json:"latest_edition,omitempty"`
+	// Not yet set. It would refuse a ballot for want of disk, and so does not count as one that works.
+	Full          bool `protobuf:"varint,25,opt,name=full,proto3" json:"full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1429,11 +1441,18 @@ func (x *GetBoxStatusResponse) GetLatestEdition() uint32 {
 	return 0
 }
 
+func (x *GetBoxStatusResponse) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
+}
+
 type Beat_Poll struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
 	Awaited uint32                 `protobuf:"varint,2,opt,name=awaited,proto3" json:"awaited,omitempty"`
-	// Those who lack a row, and were given up since a minute before the close.
+	// Those who lack a row and were given up, or whom the job's cap kept out.
 	GivenUp       uint32 `protobuf:"varint,3,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1698,14 +1717,15 @@ const file_quorumglass_v1_intake_proto_rawDesc = "" +
 	"\x04Poll\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aawaited\x18\x02 \x01(\rR\aawaited\x12\x19\n" +
-	"\bgiven_up\x18\x03 \x01(\rR\agivenUp\"\xf6\x02\n" +
+	"\bgiven_up\x18\x03 \x01(\rR\agivenUp\"\x9e\x03\n" +
 	"\aService\x12\x19\n" +
 	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x125\n" +
 	"\x06breaks\x18\x03 \x03(\v2\x1d.quorumglass.v1.Service.BreakR\x06breaks\x124\n" +
 	"\x06misses\x18\x04 \x03(\v2\x1c.quorumglass.v1.Service.MissR\x06misses\x12\x1d\n" +
 	"\n" +
-	"shards_out\x18\x05 \x03(\rR\tshardsOut\x1aU\n" +
+	"shards_out\x18\x05 \x03(\rR\tshardsOut\x12&\n" +
+	"\x0eshards_crowded\x18\xac\x02 \x03(\rR\rshardsCrowded\x1aU\n" +
 	"\x05Break\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\fR\agateway\x12\x17\n" +
 	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x19\n" +
@@ -1768,7 +1788,7 @@ const file_quorumglass_v1_intake_proto_rawDesc = "" +
 	"\rFetchResponse\x12\x18\n" +
 	"\aballots\x18\x01 \x03(\fR\aballots\x12\x14\n" +
 	"\x05level\x18\x02 \x01(\bR\x05level\"\x15\n" +
-	"\x13GetBoxStatusRequest\"\xa9\x02\n" +
+	"\x13GetBoxStatusRequest\"\xbd\x02\n" +
 	"\x14GetBoxStatusResponse\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\rR\x06keeper\x12\x19\n" +
@@ -1780,7 +1800,8 @@ const file_quorumglass_v1_intake_proto_rawDesc = "" +
 	"\acut_off\x18\x15 \x01(\tR\x06cutOff\x12\x12\n" +
 	"\x04lost\x18\x16 \x01(\bR\x04lost\x12#\n" +
 	"\rleaver_silent\x18\x17 \x01(\bR\fleaverSilent\x12%\n" +
-	"\x0elatest_edition\x18\x18 \x01(\rR\rlatestEdition2\xcb\x03\n" +
+	"\x0elatest_edition\x18\x18 \x01(\rR\rlatestEdition\x12\x12\n" +
+	"\x04full\x18\x19 \x01(\bR\x04full2\xcb\x03\n" +
 	"\rIntakeService\x12Y\n" +
 	"\fSubmitBundle\x12#.quorumglass.v1.SubmitBundleRequest\x1a$.quorumglass.v1.SubmitBundleResponse\x12S\n" +
 	"\n" +

@@ -404,9 +404,11 @@ type GetStatusResponse struct {
 	Edition       uint32 `protobuf:"varint,51,opt,name=edition,proto3" json:"edition,omitempty"`
 	LatestEdition uint32 `protobuf:"varint,52,opt,name=latest_edition,json=latestEdition,proto3" json:"latest_edition,omitempty"`
 	// Unset while all history is kept.
-	Horizon       *Horizon `protobuf:"bytes,107,opt,name=horizon,proto3" json:"horizon,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Horizon *Horizon `protobuf:"bytes,107,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// Not yet set. The place in the log of edition 5's leaf, from which a box that ran 3.1 must read again.
+	FifthEditionLeaf uint64 `protobuf:"varint,300,opt,name=fifth_edition_leaf,json=fifthEditionLeaf,proto3" json:"fifth_edition_leaf,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -577,6 +579,13 @@ func (x *GetStatusResponse) GetHorizon() *Horizon {
 		return x.Horizon
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetFifthEditionLeaf() uint64 {
+	if x != nil {
+		return x.FifthEditionLeaf
+	}
+	return 0
 }
 
 // Horizon is the oldest poll whose rows are kept, and its request's leaf. No Bundled leaf before that is kept.
@@ -2448,7 +2457,9 @@ func (x *GetReceiptResponse) GetReceipt() *Receipt {
 type GetBlobsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 32, and no more than fit one 8 MiB response.
-	Hashes        [][]byte `protobuf:"bytes,1,rep,name=hashes,proto3" json:"hashes,omitempty"`
+	Hashes [][]byte `protobuf:"bytes,1,rep,name=hashes,proto3" json:"hashes,omitempty"`
+	// Not yet read. The job that they are of, if any, by which a gateway can go straight to its boxes.
+	Job           uint64 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2488,6 +2499,13 @@ func (x *GetBlobsRequest) GetHashes() [][]byte {
 		return x.Hashes
 	}
 	return nil
+}
+
+func (x *GetBlobsRequest) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
 }
 
 type GetBlobsResponse struct {
@@ -3164,7 +3182,7 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\aserials\x18\x02 \x01(\fR\aserials\x12,\n" +
 	"\x04rows\x18d \x03(\v2\x18.quorumglass.v1.RowProofR\x04rows\x12/\n" +
 	"\x05turns\x18e \x03(\v2\x19.quorumglass.v1.TurnProofR\x05turns\"\x12\n" +
-	"\x10GetStatusRequest\"\xe3\x04\n" +
+	"\x10GetStatusRequest\"\x92\x05\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\fR\anetwork\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x16\n" +
@@ -3186,7 +3204,8 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\bsettings\x182 \x01(\x04R\bsettings\x12\x18\n" +
 	"\aedition\x183 \x01(\rR\aedition\x12%\n" +
 	"\x0elatest_edition\x184 \x01(\rR\rlatestEdition\x121\n" +
-	"\ahorizon\x18k \x01(\v2\x17.quorumglass.v1.HorizonR\ahorizon\"/\n" +
+	"\ahorizon\x18k \x01(\v2\x17.quorumglass.v1.HorizonR\ahorizon\x12-\n" +
+	"\x12fifth_edition_leaf\x18\xac\x02 \x01(\x04R\x10fifthEditionLeaf\"/\n" +
 	"\aHorizon\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04leaf\x18\x02 \x01(\x04R\x04leaf\"I\n" +
@@ -3333,9 +3352,10 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x06serial\x18\x02 \x01(\rR\x06serial\x12\x12\n" +
 	"\x04turn\x18d \x01(\rR\x04turn\"G\n" +
 	"\x12GetReceiptResponse\x121\n" +
-	"\areceipt\x18\x01 \x01(\v2\x17.quorumglass.v1.ReceiptR\areceipt\")\n" +
+	"\areceipt\x18\x01 \x01(\v2\x17.quorumglass.v1.ReceiptR\areceipt\";\n" +
 	"\x0fGetBlobsRequest\x12\x16\n" +
-	"\x06hashes\x18\x01 \x03(\fR\x06hashes\"(\n" +
+	"\x06hashes\x18\x01 \x03(\fR\x06hashes\x12\x10\n" +
+	"\x03job\x18\x02 \x01(\x04R\x03job\"(\n" +
 	"\x10GetBlobsResponse\x12\x14\n" +
 	"\x05blobs\x18\x01 \x03(\fR\x05blobs\"y\n" +
 	"\x10GetSlicesRequest\x12\x10\n" +

@@ -230,7 +230,7 @@ func (x Question_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Question_Kind.Descriptor instead.
 func (Question_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{4, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type Question_Rule int32
@@ -277,7 +277,105 @@ func (x Question_Rule) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Question_Rule.Descriptor instead.
 func (Question_Rule) EnumDescriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{4, 1}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{6, 1}
+}
+
+type Question_Base_Of int32
+
+const (
+	Question_Base_OF_UNSPECIFIED Question_Base_Of = 0
+	Question_Base_OF_PRESENT     Question_Base_Of = 1
+	Question_Base_OF_ROLL        Question_Base_Of = 2
+)
+
+// Enum value maps for Question_Base_Of.
+var (
+	Question_Base_Of_name = map[int32]string{
+		0: "OF_UNSPECIFIED",
+		1: "OF_PRESENT",
+		2: "OF_ROLL",
+	}
+	Question_Base_Of_value = map[string]int32{
+		"OF_UNSPECIFIED": 0,
+		"OF_PRESENT":     1,
+		"OF_ROLL":        2,
+	}
+)
+
+func (x Question_Base_Of) Enum() *Question_Base_Of {
+	p := new(Question_Base_Of)
+	*p = x
+	return p
+}
+
+func (x Question_Base_Of) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Question_Base_Of) Descriptor() protoreflect.EnumDescriptor {
+	return file_quorumglass_v1_records_proto_enumTypes[4].Descriptor()
+}
+
+func (Question_Base_Of) Type() protoreflect.EnumType {
+	return &file_quorumglass_v1_records_proto_enumTypes[4]
+}
+
+func (x Question_Base_Of) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Question_Base_Of.Descriptor instead.
+func (Question_Base_Of) EnumDescriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{6, 2, 0}
+}
+
+type Worked_Kind int32
+
+const (
+	Worked_KIND_UNSPECIFIED Worked_Kind = 0
+	Worked_KIND_DEALING     Worked_Kind = 1
+	Worked_KIND_SHARE       Worked_Kind = 2
+)
+
+// Enum value maps for Worked_Kind.
+var (
+	Worked_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_DEALING",
+		2: "KIND_SHARE",
+	}
+	Worked_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_DEALING":     1,
+		"KIND_SHARE":       2,
+	}
+)
+
+func (x Worked_Kind) Enum() *Worked_Kind {
+	p := new(Worked_Kind)
+	*p = x
+	return p
+}
+
+func (x Worked_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Worked_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_quorumglass_v1_records_proto_enumTypes[5].Descriptor()
+}
+
+func (Worked_Kind) Type() protoreflect.EnumType {
+	return &file_quorumglass_v1_records_proto_enumTypes[5]
+}
+
+func (x Worked_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Worked_Kind.Descriptor instead.
+func (Worked_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{37, 0}
 }
 
 // Job is all that the ledger knows of one poll, bulky data aside. Its
@@ -581,7 +679,9 @@ type Roll struct {
 	// From version 3: that of the job's VoterRoll. A standing roll's later changes do not show after the close.
 	Revision uint64 `protobuf:"varint,100,opt,name=revision,proto3" json:"revision,omitempty"`
 	// From edition 4, for a standing roll: how many of its voter numbers had no member at any time while the job was open.
-	Vacant        uint32 `protobuf:"varint,200,opt,name=vacant,proto3" json:"vacant,omitempty"`
+	Vacant uint32 `protobuf:"varint,200,opt,name=vacant,proto3" json:"vacant,omitempty"`
+	// For a contest: the registrar's last word on its electorate, if that is later than the request. The seal's leaf has that write.
+	Electorate    *ElectorateSet `protobuf:"bytes,300,opt,name=electorate,proto3" json:"electorate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -642,6 +742,13 @@ func (x *Roll) GetVacant() uint32 {
 		return x.Vacant
 	}
 	return 0
+}
+
+func (x *Roll) GetElectorate() *ElectorateSet {
+	if x != nil {
+		return x.Electorate
+	}
+	return nil
 }
 
 // Gateway is a node that takes a poll's ballots.
@@ -786,7 +893,11 @@ type JobSpec struct {
 	DetailsHash []byte `protobuf:"bytes,117,opt,name=details_hash,json=detailsHash,proto3" json:"details_hash,omitempty"`
 	DetailsSize uint32 `protobuf:"varint,118,opt,name=details_size,json=detailsSize,proto3" json:"details_size,omitempty"`
 	// Its requester may cancel it even after ballots, while it is open and short of its minimum.
-	MaySetAside   bool `protobuf:"varint,300,opt,name=may_set_aside,json=maySetAside,proto3" json:"may_set_aside,omitempty"`
+	MaySetAside bool `protobuf:"varint,300,opt,name=may_set_aside,json=maySetAside,proto3" json:"may_set_aside,omitempty"`
+	// No edition takes these two yet. With a draw window, the job waits in line for its draw for so long, in place of the genesis's.
+	DrawWindowMs int64 `protobuf:"varint,301,opt,name=draw_window_ms,json=drawWindowMs,proto3" json:"draw_window_ms,omitempty"`
+	// It needs a standing roll and version 4, which is version 3 in all but that no tool of 3.1 takes it for a poll that it knows.
+	Electorate    *Electorate `protobuf:"bytes,302,opt,name=electorate,proto3" json:"electorate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1129,6 +1240,136 @@ func (x *JobSpec) GetMaySetAside() bool {
 	return false
 }
 
+func (x *JobSpec) GetDrawWindowMs() int64 {
+	if x != nil {
+		return x.DrawWindowMs
+	}
+	return 0
+}
+
+func (x *JobSpec) GetElectorate() *Electorate {
+	if x != nil {
+		return x.Electorate
+	}
+	return nil
+}
+
+// Electorate makes a job a contest, which admits only some of its roll. No edition takes it yet.
+type Electorate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By rising breakdown. A pass must meet them all, or is Ineligible.
+	Limits []*Electorate_Limit `protobuf:"bytes,1,rep,name=limits,proto3" json:"limits,omitempty"`
+	// How many members that admits at the request's roll_revision, on the registrar's word.
+	Size          uint32 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Electorate) Reset() {
+	*x = Electorate{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Electorate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Electorate) ProtoMessage() {}
+
+func (x *Electorate) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Electorate.ProtoReflect.Descriptor instead.
+func (*Electorate) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Electorate) GetLimits() []*Electorate_Limit {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+func (x *Electorate) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+// ElectorateSet records a SetElectorate. It is a leaf beside the job's record, and no part of it.
+type ElectorateSet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	RollRevision  uint64                 `protobuf:"varint,2,opt,name=roll_revision,json=rollRevision,proto3" json:"roll_revision,omitempty"`
+	Size          uint32                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ElectorateSet) Reset() {
+	*x = ElectorateSet{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ElectorateSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ElectorateSet) ProtoMessage() {}
+
+func (x *ElectorateSet) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ElectorateSet.ProtoReflect.Descriptor instead.
+func (*ElectorateSet) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ElectorateSet) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *ElectorateSet) GetRollRevision() uint64 {
+	if x != nil {
+		return x.RollRevision
+	}
+	return 0
+}
+
+func (x *ElectorateSet) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 // Question is a question as people see it. docs/cryptography.md says what
 // counters each kind takes. Fields that a kind does not use must be unset.
 type Question struct {
@@ -1159,15 +1400,17 @@ type Question struct {
 	Seats uint32 `protobuf:"varint,104,opt,name=seats,proto3" json:"seats,omitempty"`
 	Funds uint64 `protobuf:"varint,105,opt,name=funds,proto3" json:"funds,omitempty"`
 	// Unset, a motion needs over half.
-	Majority      *Question_Majority `protobuf:"bytes,106,opt,name=majority,proto3" json:"majority,omitempty"`
-	Rule          Question_Rule      `protobuf:"varint,107,opt,name=rule,proto3,enum=quorumglass.v1.Question_Rule" json:"rule,omitempty"`
+	Majority *Question_Majority `protobuf:"bytes,106,opt,name=majority,proto3" json:"majority,omitempty"`
+	Rule     Question_Rule      `protobuf:"varint,107,opt,name=rule,proto3,enum=quorumglass.v1.Question_Rule" json:"rule,omitempty"`
+	// No edition takes it yet. It needs version 4.
+	Base          *Question_Base `protobuf:"bytes,300,opt,name=base,proto3" json:"base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[4]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1422,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[4]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1435,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{4}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Question) GetText() string {
@@ -1321,6 +1564,13 @@ func (x *Question) GetRule() Question_Rule {
 	return Question_RULE_UNSPECIFIED
 }
 
+func (x *Question) GetBase() *Question_Base {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
 // Details has what a job's record has no room for.
 type Details struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1332,7 +1582,7 @@ type Details struct {
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[5]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1594,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[5]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1607,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{5}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Details) GetOptions() []*Details_Option {
@@ -1388,7 +1638,7 @@ type Requested struct {
 
 func (x *Requested) Reset() {
 	*x = Requested{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[6]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1650,7 @@ func (x *Requested) String() string {
 func (*Requested) ProtoMessage() {}
 
 func (x *Requested) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[6]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1663,7 @@ func (x *Requested) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requested.ProtoReflect.Descriptor instead.
 func (*Requested) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{6}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Requested) GetTimeMs() int64 {
@@ -1475,7 +1725,7 @@ type Registry struct {
 
 func (x *Registry) Reset() {
 	*x = Registry{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[7]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1737,7 @@ func (x *Registry) String() string {
 func (*Registry) ProtoMessage() {}
 
 func (x *Registry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[7]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1750,7 @@ func (x *Registry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registry.ProtoReflect.Descriptor instead.
 func (*Registry) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Registry) GetEntries() []*Registry_Entry {
@@ -1522,7 +1772,7 @@ type Drawn struct {
 
 func (x *Drawn) Reset() {
 	*x = Drawn{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[8]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1784,7 @@ func (x *Drawn) String() string {
 func (*Drawn) ProtoMessage() {}
 
 func (x *Drawn) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[8]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1797,7 @@ func (x *Drawn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drawn.ProtoReflect.Descriptor instead.
 func (*Drawn) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Drawn) GetTimeMs() int64 {
@@ -1588,7 +1838,7 @@ type Beacon struct {
 
 func (x *Beacon) Reset() {
 	*x = Beacon{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[9]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1850,7 @@ func (x *Beacon) String() string {
 func (*Beacon) ProtoMessage() {}
 
 func (x *Beacon) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[9]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1863,7 @@ func (x *Beacon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beacon.ProtoReflect.Descriptor instead.
 func (*Beacon) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Beacon) GetSignature() []byte {
@@ -1633,7 +1883,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[10]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1895,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[10]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1908,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Member) GetOperator() []byte {
@@ -1689,7 +1939,7 @@ type EpochKey struct {
 
 func (x *EpochKey) Reset() {
 	*x = EpochKey{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[11]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1951,7 @@ func (x *EpochKey) String() string {
 func (*EpochKey) ProtoMessage() {}
 
 func (x *EpochKey) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[11]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1964,7 @@ func (x *EpochKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochKey.ProtoReflect.Descriptor instead.
 func (*EpochKey) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EpochKey) GetEpoch() uint64 {
@@ -1759,7 +2009,7 @@ type Dealing struct {
 
 func (x *Dealing) Reset() {
 	*x = Dealing{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +2021,7 @@ func (x *Dealing) String() string {
 func (*Dealing) ProtoMessage() {}
 
 func (x *Dealing) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +2034,7 @@ func (x *Dealing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dealing.ProtoReflect.Descriptor instead.
 func (*Dealing) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Dealing) GetMember() uint32 {
@@ -1826,7 +2076,7 @@ type Keyed struct {
 
 func (x *Keyed) Reset() {
 	*x = Keyed{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +2088,7 @@ func (x *Keyed) String() string {
 func (*Keyed) ProtoMessage() {}
 
 func (x *Keyed) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +2101,7 @@ func (x *Keyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keyed.ProtoReflect.Descriptor instead.
 func (*Keyed) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Keyed) GetTimeMs() int64 {
@@ -1895,7 +2145,7 @@ type Turnout struct {
 
 func (x *Turnout) Reset() {
 	*x = Turnout{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +2157,7 @@ func (x *Turnout) String() string {
 func (*Turnout) ProtoMessage() {}
 
 func (x *Turnout) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +2170,7 @@ func (x *Turnout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turnout.ProtoReflect.Descriptor instead.
 func (*Turnout) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Turnout) GetBallots() uint32 {
@@ -1994,7 +2244,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2256,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2269,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Certificate) GetEntries() []*Certificate_Entry {
@@ -2068,7 +2318,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[16]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2330,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[16]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2343,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Batch) GetTimeMs() int64 {
@@ -2145,7 +2395,7 @@ type Revoked struct {
 
 func (x *Revoked) Reset() {
 	*x = Revoked{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[17]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2407,7 @@ func (x *Revoked) String() string {
 func (*Revoked) ProtoMessage() {}
 
 func (x *Revoked) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[17]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2420,7 @@ func (x *Revoked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoked.ProtoReflect.Descriptor instead.
 func (*Revoked) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Revoked) GetTimeMs() int64 {
@@ -2207,7 +2457,7 @@ type Enlarged struct {
 
 func (x *Enlarged) Reset() {
 	*x = Enlarged{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[18]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2469,7 @@ func (x *Enlarged) String() string {
 func (*Enlarged) ProtoMessage() {}
 
 func (x *Enlarged) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[18]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2482,7 @@ func (x *Enlarged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enlarged.ProtoReflect.Descriptor instead.
 func (*Enlarged) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Enlarged) GetTimeMs() int64 {
@@ -2276,7 +2526,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[19]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2538,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[19]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2551,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{19}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Release) GetTurnedAway() uint32 {
@@ -2354,7 +2604,7 @@ type Lapse struct {
 
 func (x *Lapse) Reset() {
 	*x = Lapse{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[20]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2616,7 @@ func (x *Lapse) String() string {
 func (*Lapse) ProtoMessage() {}
 
 func (x *Lapse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[20]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2629,7 @@ func (x *Lapse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lapse.ProtoReflect.Descriptor instead.
 func (*Lapse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{20}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Lapse) GetReplica() uint32 {
@@ -2425,7 +2675,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[21]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2687,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[21]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2700,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{21}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Hold) GetRelease() *Release {
@@ -2485,7 +2735,7 @@ type Carried struct {
 
 func (x *Carried) Reset() {
 	*x = Carried{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[22]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2497,7 +2747,7 @@ func (x *Carried) String() string {
 func (*Carried) ProtoMessage() {}
 
 func (x *Carried) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[22]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2510,7 +2760,7 @@ func (x *Carried) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Carried.ProtoReflect.Descriptor instead.
 func (*Carried) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{22}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Carried) GetTimeMs() int64 {
@@ -2533,7 +2783,7 @@ type Moved struct {
 
 func (x *Moved) Reset() {
 	*x = Moved{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[23]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2545,7 +2795,7 @@ func (x *Moved) String() string {
 func (*Moved) ProtoMessage() {}
 
 func (x *Moved) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[23]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +2808,7 @@ func (x *Moved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moved.ProtoReflect.Descriptor instead.
 func (*Moved) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{23}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Moved) GetTimeMs() int64 {
@@ -2620,7 +2870,7 @@ type Sealed struct {
 
 func (x *Sealed) Reset() {
 	*x = Sealed{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[24]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2882,7 @@ func (x *Sealed) String() string {
 func (*Sealed) ProtoMessage() {}
 
 func (x *Sealed) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[24]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2895,7 @@ func (x *Sealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sealed.ProtoReflect.Descriptor instead.
 func (*Sealed) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{24}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Sealed) GetTimeMs() int64 {
@@ -2760,7 +3010,7 @@ type LeftInLine struct {
 
 func (x *LeftInLine) Reset() {
 	*x = LeftInLine{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[25]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2772,7 +3022,7 @@ func (x *LeftInLine) String() string {
 func (*LeftInLine) ProtoMessage() {}
 
 func (x *LeftInLine) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[25]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2785,7 +3035,7 @@ func (x *LeftInLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeftInLine.ProtoReflect.Descriptor instead.
 func (*LeftInLine) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{25}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LeftInLine) GetTimeMs() int64 {
@@ -2830,7 +3080,7 @@ type Closed struct {
 
 func (x *Closed) Reset() {
 	*x = Closed{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[26]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +3092,7 @@ func (x *Closed) String() string {
 func (*Closed) ProtoMessage() {}
 
 func (x *Closed) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[26]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +3105,7 @@ func (x *Closed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closed.ProtoReflect.Descriptor instead.
 func (*Closed) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{26}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Closed) GetTimeMs() int64 {
@@ -2919,7 +3169,7 @@ type Anchor struct {
 
 func (x *Anchor) Reset() {
 	*x = Anchor{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[27]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2931,7 +3181,7 @@ func (x *Anchor) String() string {
 func (*Anchor) ProtoMessage() {}
 
 func (x *Anchor) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[27]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2944,7 +3194,7 @@ func (x *Anchor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Anchor.ProtoReflect.Descriptor instead.
 func (*Anchor) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{27}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Anchor) GetMember() uint32 {
@@ -2972,7 +3222,7 @@ type Lost struct {
 
 func (x *Lost) Reset() {
 	*x = Lost{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[28]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2984,7 +3234,7 @@ func (x *Lost) String() string {
 func (*Lost) ProtoMessage() {}
 
 func (x *Lost) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[28]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2997,7 +3247,7 @@ func (x *Lost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lost.ProtoReflect.Descriptor instead.
 func (*Lost) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{28}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Lost) GetTimeMs() int64 {
@@ -3032,7 +3282,7 @@ type Freed struct {
 
 func (x *Freed) Reset() {
 	*x = Freed{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[29]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +3294,7 @@ func (x *Freed) String() string {
 func (*Freed) ProtoMessage() {}
 
 func (x *Freed) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[29]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +3307,7 @@ func (x *Freed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freed.ProtoReflect.Descriptor instead.
 func (*Freed) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{29}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Freed) GetTimeMs() int64 {
@@ -3111,7 +3361,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[30]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3123,7 +3373,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[30]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3136,7 +3386,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{30}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Share) GetMember() uint32 {
@@ -3200,7 +3450,7 @@ type Final struct {
 
 func (x *Final) Reset() {
 	*x = Final{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[31]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3212,7 +3462,7 @@ func (x *Final) String() string {
 func (*Final) ProtoMessage() {}
 
 func (x *Final) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[31]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3225,7 +3475,7 @@ func (x *Final) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Final.ProtoReflect.Descriptor instead.
 func (*Final) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{31}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Final) GetTimeMs() int64 {
@@ -3310,7 +3560,7 @@ type Unlocked struct {
 
 func (x *Unlocked) Reset() {
 	*x = Unlocked{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[32]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3322,7 +3572,7 @@ func (x *Unlocked) String() string {
 func (*Unlocked) ProtoMessage() {}
 
 func (x *Unlocked) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[32]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3335,7 +3585,7 @@ func (x *Unlocked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlocked.ProtoReflect.Descriptor instead.
 func (*Unlocked) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{32}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Unlocked) GetTimeMs() int64 {
@@ -3363,7 +3613,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[33]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3625,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[33]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3388,7 +3638,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{33}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Payment) GetPayouts() []*Payment_Payout {
@@ -3439,6 +3689,8 @@ type Event struct {
 	//	*Event_RollChanged
 	//	*Event_Era
 	//	*Event_Refused
+	//	*Event_Worked
+	//	*Event_ElectorateSet
 	Kind isEvent_Kind `protobuf_oneof:"kind"`
 	// What the write behind this leaf was charged, if anything.
 	Charge *Charge `protobuf:"bytes,53,opt,name=charge,proto3" json:"charge,omitempty"`
@@ -3455,7 +3707,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[34]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3467,7 +3719,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[34]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3480,7 +3732,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{34}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Event) GetJob() uint64 {
@@ -3749,6 +4001,24 @@ func (x *Event) GetRefused() *Refused {
 	return nil
 }
 
+func (x *Event) GetWorked() *Worked {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Worked); ok {
+			return x.Worked
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetElectorateSet() *ElectorateSet {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_ElectorateSet); ok {
+			return x.ElectorateSet
+		}
+	}
+	return nil
+}
+
 func (x *Event) GetCharge() *Charge {
 	if x != nil {
 		return x.Charge
@@ -3894,6 +4164,15 @@ type Event_Refused struct {
 	Refused *Refused `protobuf:"bytes,200,opt,name=refused,proto3,oneof"`
 }
 
+type Event_Worked struct {
+	Worked *Worked `protobuf:"bytes,301,opt,name=worked,proto3,oneof"`
+}
+
+type Event_ElectorateSet struct {
+	// This one belongs to its job.
+	ElectorateSet *ElectorateSet `protobuf:"bytes,302,opt,name=electorate_set,json=electorateSet,proto3,oneof"`
+}
+
 func (*Event_Requested) isEvent_Kind() {}
 
 func (*Event_Drawn) isEvent_Kind() {}
@@ -3950,6 +4229,81 @@ func (*Event_Era) isEvent_Kind() {}
 
 func (*Event_Refused) isEvent_Kind() {}
 
+func (*Event_Worked) isEvent_Kind() {}
+
+func (*Event_ElectorateSet) isEvent_Kind() {}
+
+// Worked names the dealings and shares that one entry took from a shard's boxes, which owe and delete by
+// these leaves alone. It comes before the milestones that they bring about, and is none itself.
+type Worked struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Shard  uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Bit k - 1 is set if keeper k's box signed for the pieces.
+	Holders       uint32          `protobuf:"varint,3,opt,name=holders,proto3" json:"holders,omitempty"`
+	Pieces        []*Worked_Piece `protobuf:"bytes,4,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Worked) Reset() {
+	*x = Worked{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Worked) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Worked) ProtoMessage() {}
+
+func (x *Worked) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Worked.ProtoReflect.Descriptor instead.
+func (*Worked) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *Worked) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Worked) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Worked) GetHolders() uint32 {
+	if x != nil {
+		return x.Holders
+	}
+	return 0
+}
+
+func (x *Worked) GetPieces() []*Worked_Piece {
+	if x != nil {
+		return x.Pieces
+	}
+	return nil
+}
+
 // Charge is money that is never refunded. What the keepers do not get is burnt.
 type Charge struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -3963,7 +4317,7 @@ type Charge struct {
 
 func (x *Charge) Reset() {
 	*x = Charge{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[35]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3975,7 +4329,7 @@ func (x *Charge) String() string {
 func (*Charge) ProtoMessage() {}
 
 func (x *Charge) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[35]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3988,7 +4342,7 @@ func (x *Charge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charge.ProtoReflect.Descriptor instead.
 func (*Charge) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{35}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Charge) GetAccount() []byte {
@@ -4026,7 +4380,7 @@ type Amendment struct {
 
 func (x *Amendment) Reset() {
 	*x = Amendment{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[36]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4038,7 +4392,7 @@ func (x *Amendment) String() string {
 func (*Amendment) ProtoMessage() {}
 
 func (x *Amendment) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[36]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4051,7 +4405,7 @@ func (x *Amendment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amendment.ProtoReflect.Descriptor instead.
 func (*Amendment) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{36}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Amendment) GetNumber() uint64 {
@@ -4086,7 +4440,7 @@ type Edition struct {
 
 func (x *Edition) Reset() {
 	*x = Edition{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4098,7 +4452,7 @@ func (x *Edition) String() string {
 func (*Edition) ProtoMessage() {}
 
 func (x *Edition) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4111,7 +4465,7 @@ func (x *Edition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edition.ProtoReflect.Descriptor instead.
 func (*Edition) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{37}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Edition) GetTimeMs() int64 {
@@ -4140,7 +4494,7 @@ type SetAside struct {
 
 func (x *SetAside) Reset() {
 	*x = SetAside{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4152,7 +4506,7 @@ func (x *SetAside) String() string {
 func (*SetAside) ProtoMessage() {}
 
 func (x *SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4165,7 +4519,7 @@ func (x *SetAside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAside.ProtoReflect.Descriptor instead.
 func (*SetAside) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{38}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SetAside) GetOperator() []byte {
@@ -4199,7 +4553,7 @@ type Signed struct {
 
 func (x *Signed) Reset() {
 	*x = Signed{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[39]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4211,7 +4565,7 @@ func (x *Signed) String() string {
 func (*Signed) ProtoMessage() {}
 
 func (x *Signed) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[39]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4224,7 +4578,7 @@ func (x *Signed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signed.ProtoReflect.Descriptor instead.
 func (*Signed) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{39}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Signed) GetNonce() []byte {
@@ -4283,7 +4637,7 @@ type Transferred struct {
 
 func (x *Transferred) Reset() {
 	*x = Transferred{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[40]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4295,7 +4649,7 @@ func (x *Transferred) String() string {
 func (*Transferred) ProtoMessage() {}
 
 func (x *Transferred) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[40]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4308,7 +4662,7 @@ func (x *Transferred) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transferred.ProtoReflect.Descriptor instead.
 func (*Transferred) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{40}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Transferred) GetFrom() []byte {
@@ -4374,14 +4728,16 @@ type Operator struct {
 	// When it was last marked away.
 	AwaySinceMs int64 `protobuf:"varint,100,opt,name=away_since_ms,json=awaySinceMs,proto3" json:"away_since_ms,omitempty"`
 	// It has been away for days, and is in no registry until it is back.
-	Dormant       bool `protobuf:"varint,101,opt,name=dormant,proto3" json:"dormant,omitempty"`
+	Dormant bool `protobuf:"varint,101,opt,name=dormant,proto3" json:"dormant,omitempty"`
+	// Not yet set. Its heartbeats' latest_edition, if that is 5 or later. One without it is away in the registry of a job of version 4.
+	Edition       uint32 `protobuf:"varint,300,opt,name=edition,proto3" json:"edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Operator) Reset() {
 	*x = Operator{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[41]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4393,7 +4749,7 @@ func (x *Operator) String() string {
 func (*Operator) ProtoMessage() {}
 
 func (x *Operator) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[41]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4406,7 +4762,7 @@ func (x *Operator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operator.ProtoReflect.Descriptor instead.
 func (*Operator) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{41}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Operator) GetIdentity() []byte {
@@ -4556,6 +4912,13 @@ func (x *Operator) GetDormant() bool {
 	return false
 }
 
+func (x *Operator) GetEdition() uint32 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
+}
+
 // Keeper is an operator that was asked to keep one seat's piece of every batch of a final job.
 type Keeper struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -4571,7 +4934,7 @@ type Keeper struct {
 
 func (x *Keeper) Reset() {
 	*x = Keeper{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[42]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4583,7 +4946,7 @@ func (x *Keeper) String() string {
 func (*Keeper) ProtoMessage() {}
 
 func (x *Keeper) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[42]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4596,7 +4959,7 @@ func (x *Keeper) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keeper.ProtoReflect.Descriptor instead.
 func (*Keeper) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{42}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Keeper) GetSeat() uint32 {
@@ -4639,7 +5002,7 @@ type Custody struct {
 
 func (x *Custody) Reset() {
 	*x = Custody{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[43]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4651,7 +5014,7 @@ func (x *Custody) String() string {
 func (*Custody) ProtoMessage() {}
 
 func (x *Custody) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[43]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4664,7 +5027,7 @@ func (x *Custody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Custody.ProtoReflect.Descriptor instead.
 func (*Custody) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{43}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Custody) GetJob() uint64 {
@@ -4699,7 +5062,7 @@ type Relieved struct {
 
 func (x *Relieved) Reset() {
 	*x = Relieved{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[44]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4711,7 +5074,7 @@ func (x *Relieved) String() string {
 func (*Relieved) ProtoMessage() {}
 
 func (x *Relieved) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[44]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4724,7 +5087,7 @@ func (x *Relieved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relieved.ProtoReflect.Descriptor instead.
 func (*Relieved) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{44}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Relieved) GetOperator() []byte {
@@ -4752,7 +5115,7 @@ type LogHead struct {
 
 func (x *LogHead) Reset() {
 	*x = LogHead{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[45]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4764,7 +5127,7 @@ func (x *LogHead) String() string {
 func (*LogHead) ProtoMessage() {}
 
 func (x *LogHead) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[45]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4777,7 +5140,7 @@ func (x *LogHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHead.ProtoReflect.Descriptor instead.
 func (*LogHead) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{45}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LogHead) GetSize() uint64 {
@@ -4806,7 +5169,7 @@ type LogProof struct {
 
 func (x *LogProof) Reset() {
 	*x = LogProof{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[46]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4818,7 +5181,7 @@ func (x *LogProof) String() string {
 func (*LogProof) ProtoMessage() {}
 
 func (x *LogProof) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[46]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4831,7 +5194,7 @@ func (x *LogProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProof.ProtoReflect.Descriptor instead.
 func (*LogProof) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{46}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LogProof) GetCheckpoint() string {
@@ -4869,7 +5232,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[47]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4881,7 +5244,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[47]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4894,7 +5257,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{47}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Receipt) GetJob() uint64 {
@@ -4946,6 +5309,59 @@ func (x *Receipt) GetStub() []byte {
 	return nil
 }
 
+// Limit admits a pass whose group in one breakdown is among some, by rising index.
+type Electorate_Limit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Breakdown     uint32                 `protobuf:"varint,1,opt,name=breakdown,proto3" json:"breakdown,omitempty"`
+	Groups        []uint32               `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Electorate_Limit) Reset() {
+	*x = Electorate_Limit{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Electorate_Limit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Electorate_Limit) ProtoMessage() {}
+
+func (x *Electorate_Limit) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Electorate_Limit.ProtoReflect.Descriptor instead.
+func (*Electorate_Limit) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{4, 0}
+}
+
+func (x *Electorate_Limit) GetBreakdown() uint32 {
+	if x != nil {
+		return x.Breakdown
+	}
+	return 0
+}
+
+func (x *Electorate_Limit) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 // Category limits a voter's picks among some options. No option is in two.
 type Question_Category struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4962,7 +5378,7 @@ type Question_Category struct {
 
 func (x *Question_Category) Reset() {
 	*x = Question_Category{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[48]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4974,7 +5390,7 @@ func (x *Question_Category) String() string {
 func (*Question_Category) ProtoMessage() {}
 
 func (x *Question_Category) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[48]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4987,7 +5403,7 @@ func (x *Question_Category) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question_Category.ProtoReflect.Descriptor instead.
 func (*Question_Category) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{4, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *Question_Category) GetName() string {
@@ -5036,7 +5452,7 @@ type Question_Majority struct {
 
 func (x *Question_Majority) Reset() {
 	*x = Question_Majority{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[49]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5048,7 +5464,7 @@ func (x *Question_Majority) String() string {
 func (*Question_Majority) ProtoMessage() {}
 
 func (x *Question_Majority) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[49]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5061,7 +5477,7 @@ func (x *Question_Majority) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question_Majority.ProtoReflect.Descriptor instead.
 func (*Question_Majority) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{4, 1}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{6, 1}
 }
 
 func (x *Question_Majority) GetNumerator() uint32 {
@@ -5078,6 +5494,60 @@ func (x *Question_Majority) GetDenominator() uint32 {
 	return 0
 }
 
+// Base is what a motion's majority is a part of, in place of the votes for and against.
+type Question_Base struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Of    Question_Base_Of       `protobuf:"varint,1,opt,name=of,proto3,enum=quorumglass.v1.Question_Base_Of" json:"of,omitempty"`
+	// On the organiser's word. If the ballots that are counted weigh more, their weight takes its place.
+	Weight        uint64 `protobuf:"varint,2,opt,name=weight,proto3" json:"weight,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Question_Base) Reset() {
+	*x = Question_Base{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Question_Base) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Question_Base) ProtoMessage() {}
+
+func (x *Question_Base) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Question_Base.ProtoReflect.Descriptor instead.
+func (*Question_Base) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{6, 2}
+}
+
+func (x *Question_Base) GetOf() Question_Base_Of {
+	if x != nil {
+		return x.Of
+	}
+	return Question_Base_OF_UNSPECIFIED
+}
+
+func (x *Question_Base) GetWeight() uint64 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
 type Details_Option struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Question      uint32                 `protobuf:"varint,1,opt,name=question,proto3" json:"question,omitempty"`
@@ -5090,7 +5560,7 @@ type Details_Option struct {
 
 func (x *Details_Option) Reset() {
 	*x = Details_Option{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[50]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5102,7 +5572,7 @@ func (x *Details_Option) String() string {
 func (*Details_Option) ProtoMessage() {}
 
 func (x *Details_Option) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[50]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5115,7 +5585,7 @@ func (x *Details_Option) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details_Option.ProtoReflect.Descriptor instead.
 func (*Details_Option) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{5, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *Details_Option) GetQuestion() uint32 {
@@ -5157,7 +5627,7 @@ type Registry_Entry struct {
 
 func (x *Registry_Entry) Reset() {
 	*x = Registry_Entry{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[51]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5169,7 +5639,7 @@ func (x *Registry_Entry) String() string {
 func (*Registry_Entry) ProtoMessage() {}
 
 func (x *Registry_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[51]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5182,7 +5652,7 @@ func (x *Registry_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registry_Entry.ProtoReflect.Descriptor instead.
 func (*Registry_Entry) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{7, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *Registry_Entry) GetOperator() []byte {
@@ -5221,7 +5691,7 @@ type Certificate_Entry struct {
 
 func (x *Certificate_Entry) Reset() {
 	*x = Certificate_Entry{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[52]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5233,7 +5703,7 @@ func (x *Certificate_Entry) String() string {
 func (*Certificate_Entry) ProtoMessage() {}
 
 func (x *Certificate_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[52]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5246,7 +5716,7 @@ func (x *Certificate_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate_Entry.ProtoReflect.Descriptor instead.
 func (*Certificate_Entry) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{15, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *Certificate_Entry) GetSerial() uint32 {
@@ -5294,7 +5764,7 @@ type Certificate_Signature struct {
 
 func (x *Certificate_Signature) Reset() {
 	*x = Certificate_Signature{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[53]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5306,7 +5776,7 @@ func (x *Certificate_Signature) String() string {
 func (*Certificate_Signature) ProtoMessage() {}
 
 func (x *Certificate_Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[53]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5319,7 +5789,7 @@ func (x *Certificate_Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate_Signature.ProtoReflect.Descriptor instead.
 func (*Certificate_Signature) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{15, 1}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{17, 1}
 }
 
 func (x *Certificate_Signature) GetMember() uint32 {
@@ -5346,7 +5816,7 @@ type Freed_Anchored struct {
 
 func (x *Freed_Anchored) Reset() {
 	*x = Freed_Anchored{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[54]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5358,7 +5828,7 @@ func (x *Freed_Anchored) String() string {
 func (*Freed_Anchored) ProtoMessage() {}
 
 func (x *Freed_Anchored) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[54]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5371,7 +5841,7 @@ func (x *Freed_Anchored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freed_Anchored.ProtoReflect.Descriptor instead.
 func (*Freed_Anchored) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{29, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{31, 0}
 }
 
 func (x *Freed_Anchored) GetJob() uint64 {
@@ -5398,7 +5868,7 @@ type Payment_Payout struct {
 
 func (x *Payment_Payout) Reset() {
 	*x = Payment_Payout{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[55]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5410,7 +5880,7 @@ func (x *Payment_Payout) String() string {
 func (*Payment_Payout) ProtoMessage() {}
 
 func (x *Payment_Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[55]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5423,7 +5893,7 @@ func (x *Payment_Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment_Payout.ProtoReflect.Descriptor instead.
 func (*Payment_Payout) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{33, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{35, 0}
 }
 
 func (x *Payment_Payout) GetAccount() []byte {
@@ -5440,6 +5910,84 @@ func (x *Payment_Payout) GetAmount() uint64 {
 	return 0
 }
 
+type Worked_Piece struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Job    uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Member uint32                 `protobuf:"varint,2,opt,name=member,proto3" json:"member,omitempty"`
+	Kind   Worked_Kind            `protobuf:"varint,3,opt,name=kind,proto3,enum=quorumglass.v1.Worked_Kind" json:"kind,omitempty"`
+	// That of the dealing, or of the share's proof.
+	Hash []byte `protobuf:"bytes,4,opt,name=hash,proto3" json:"hash,omitempty"`
+	// The replicas keep it as a blob too.
+	Lasting       bool `protobuf:"varint,5,opt,name=lasting,proto3" json:"lasting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Worked_Piece) Reset() {
+	*x = Worked_Piece{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Worked_Piece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Worked_Piece) ProtoMessage() {}
+
+func (x *Worked_Piece) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Worked_Piece.ProtoReflect.Descriptor instead.
+func (*Worked_Piece) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{37, 0}
+}
+
+func (x *Worked_Piece) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Worked_Piece) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Worked_Piece) GetKind() Worked_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Worked_KIND_UNSPECIFIED
+}
+
+func (x *Worked_Piece) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *Worked_Piece) GetLasting() bool {
+	if x != nil {
+		return x.Lasting
+	}
+	return false
+}
+
 type Amendment_Signature struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Numbered from 1.
@@ -5451,7 +5999,7 @@ type Amendment_Signature struct {
 
 func (x *Amendment_Signature) Reset() {
 	*x = Amendment_Signature{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[56]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5463,7 +6011,7 @@ func (x *Amendment_Signature) String() string {
 func (*Amendment_Signature) ProtoMessage() {}
 
 func (x *Amendment_Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[56]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5476,7 +6024,7 @@ func (x *Amendment_Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amendment_Signature.ProtoReflect.Descriptor instead.
 func (*Amendment_Signature) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{36, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{39, 0}
 }
 
 func (x *Amendment_Signature) GetReplica() uint32 {
@@ -5506,7 +6054,7 @@ type LogProof_Leaf struct {
 
 func (x *LogProof_Leaf) Reset() {
 	*x = LogProof_Leaf{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[57]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5518,7 +6066,7 @@ func (x *LogProof_Leaf) String() string {
 func (*LogProof_Leaf) ProtoMessage() {}
 
 func (x *LogProof_Leaf) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[57]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5531,7 +6079,7 @@ func (x *LogProof_Leaf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProof_Leaf.ProtoReflect.Descriptor instead.
 func (*LogProof_Leaf) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{46, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{49, 0}
 }
 
 func (x *LogProof_Leaf) GetIndex() uint64 {
@@ -5592,16 +6140,19 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\brefusals\x18\xc8\x01 \x01(\rR\brefusals\x12\x19\n" +
 	"\aedition\x18\xac\x02 \x01(\rR\aedition\x12 \n" +
 	"\vover_weight\x18\xad\x02 \x01(\rR\n" +
-	"overWeight\"i\n" +
+	"overWeight\"\xa9\x01\n" +
 	"\x04Roll\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x18\n" +
 	"\arevoked\x18\x02 \x01(\rR\arevoked\x12\x1a\n" +
 	"\brevision\x18d \x01(\x04R\brevision\x12\x17\n" +
-	"\x06vacant\x18\xc8\x01 \x01(\rR\x06vacant\"G\n" +
+	"\x06vacant\x18\xc8\x01 \x01(\rR\x06vacant\x12>\n" +
+	"\n" +
+	"electorate\x18\xac\x02 \x01(\v2\x1d.quorumglass.v1.ElectorateSetR\n" +
+	"electorate\"G\n" +
 	"\aGateway\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xcf\v\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xb3\f\n" +
 	"\aJobSpec\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\tR\x05title\x126\n" +
 	"\tquestions\x18\x02 \x03(\v2\x18.quorumglass.v1.QuestionR\tquestions\x12\x1c\n" +
@@ -5657,7 +6208,22 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x0evotes_may_show\x18t \x01(\bR\fvotesMayShow\x12!\n" +
 	"\fdetails_hash\x18u \x01(\fR\vdetailsHash\x12!\n" +
 	"\fdetails_size\x18v \x01(\rR\vdetailsSize\x12#\n" +
-	"\rmay_set_aside\x18\xac\x02 \x01(\bR\vmaySetAside\"\xd7\a\n" +
+	"\rmay_set_aside\x18\xac\x02 \x01(\bR\vmaySetAside\x12%\n" +
+	"\x0edraw_window_ms\x18\xad\x02 \x01(\x03R\fdrawWindowMs\x12;\n" +
+	"\n" +
+	"electorate\x18\xae\x02 \x01(\v2\x1a.quorumglass.v1.ElectorateR\n" +
+	"electorate\"\x99\x01\n" +
+	"\n" +
+	"Electorate\x128\n" +
+	"\x06limits\x18\x01 \x03(\v2 .quorumglass.v1.Electorate.LimitR\x06limits\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\x1a=\n" +
+	"\x05Limit\x12\x1c\n" +
+	"\tbreakdown\x18\x01 \x01(\rR\tbreakdown\x12\x16\n" +
+	"\x06groups\x18\x02 \x03(\rR\x06groups\"a\n" +
+	"\rElectorateSet\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12#\n" +
+	"\rroll_revision\x18\x02 \x01(\x04R\frollRevision\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\rR\x04size\"\x95\t\n" +
 	"\bQuestion\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x18\n" +
 	"\aoptions\x18\x02 \x03(\tR\aoptions\x12\x10\n" +
@@ -5679,7 +6245,8 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x05seats\x18h \x01(\rR\x05seats\x12\x14\n" +
 	"\x05funds\x18i \x01(\x04R\x05funds\x12=\n" +
 	"\bmajority\x18j \x01(\v2!.quorumglass.v1.Question.MajorityR\bmajority\x121\n" +
-	"\x04rule\x18k \x01(\x0e2\x1d.quorumglass.v1.Question.RuleR\x04rule\x1aw\n" +
+	"\x04rule\x18k \x01(\x0e2\x1d.quorumglass.v1.Question.RuleR\x04rule\x122\n" +
+	"\x04base\x18\xac\x02 \x01(\v2\x1d.quorumglass.v1.Question.BaseR\x04base\x1aw\n" +
 	"\bCategory\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aoptions\x18\x02 \x03(\rR\aoptions\x12\x10\n" +
@@ -5688,7 +6255,15 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\bmax_cost\x18\x05 \x01(\x04R\amaxCost\x1aJ\n" +
 	"\bMajority\x12\x1c\n" +
 	"\tnumerator\x18\x01 \x01(\rR\tnumerator\x12 \n" +
-	"\vdenominator\x18\x02 \x01(\rR\vdenominator\"\xa3\x01\n" +
+	"\vdenominator\x18\x02 \x01(\rR\vdenominator\x1a\x87\x01\n" +
+	"\x04Base\x120\n" +
+	"\x02of\x18\x01 \x01(\x0e2 .quorumglass.v1.Question.Base.OfR\x02of\x12\x16\n" +
+	"\x06weight\x18\x02 \x01(\x04R\x06weight\"5\n" +
+	"\x02Of\x12\x12\n" +
+	"\x0eOF_UNSPECIFIED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"OF_PRESENT\x10\x01\x12\v\n" +
+	"\aOF_ROLL\x10\x02\"\xa3\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -5893,7 +6468,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x06refund\x18\x02 \x01(\x04R\x06refund\x1a:\n" +
 	"\x06Payout\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\fR\aaccount\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\x98\r\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\x94\x0e\n" +
 	"\x05Event\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x129\n" +
 	"\trequested\x18\x02 \x01(\v2\x19.quorumglass.v1.RequestedH\x00R\trequested\x12-\n" +
@@ -5925,13 +6500,31 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\troll_made\x18g \x01(\v2\x18.quorumglass.v1.RollMadeH\x00R\brollMade\x12@\n" +
 	"\froll_changed\x18h \x01(\v2\x1b.quorumglass.v1.RollChangedH\x00R\vrollChanged\x12'\n" +
 	"\x03era\x18i \x01(\v2\x13.quorumglass.v1.EraH\x00R\x03era\x124\n" +
-	"\arefused\x18\xc8\x01 \x01(\v2\x17.quorumglass.v1.RefusedH\x00R\arefused\x12.\n" +
+	"\arefused\x18\xc8\x01 \x01(\v2\x17.quorumglass.v1.RefusedH\x00R\arefused\x121\n" +
+	"\x06worked\x18\xad\x02 \x01(\v2\x16.quorumglass.v1.WorkedH\x00R\x06worked\x12G\n" +
+	"\x0eelectorate_set\x18\xae\x02 \x01(\v2\x1d.quorumglass.v1.ElectorateSetH\x00R\relectorateSet\x12.\n" +
 	"\x06charge\x185 \x01(\v2\x16.quorumglass.v1.ChargeR\x06charge\x12.\n" +
 	"\x06signed\x18\x1e \x03(\v2\x16.quorumglass.v1.SignedR\x06signed\x12%\n" +
 	"\x0ebundles_before\x18k \x01(\x04R\rbundlesBefore\x12 \n" +
 	"\vjob_edition\x18\xac\x02 \x01(\rR\n" +
 	"jobEditionB\x06\n" +
-	"\x04kind\"[\n" +
+	"\x04kind\"\xda\x02\n" +
+	"\x06Worked\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x18\n" +
+	"\aholders\x18\x03 \x01(\rR\aholders\x124\n" +
+	"\x06pieces\x18\x04 \x03(\v2\x1c.quorumglass.v1.Worked.PieceR\x06pieces\x1a\x90\x01\n" +
+	"\x05Piece\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
+	"\x06member\x18\x02 \x01(\rR\x06member\x12/\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x1b.quorumglass.v1.Worked.KindR\x04kind\x12\x12\n" +
+	"\x04hash\x18\x04 \x01(\fR\x04hash\x12\x18\n" +
+	"\alasting\x18\x05 \x01(\bR\alasting\">\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fKIND_DEALING\x10\x01\x12\x0e\n" +
+	"\n" +
+	"KIND_SHARE\x10\x02\"[\n" +
 	"\x06Charge\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\fR\aaccount\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x1f\n" +
@@ -5964,7 +6557,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\fR\x02to\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x04R\x06amount\x12\x19\n" +
-	"\bwrite_id\x18\x04 \x01(\fR\awriteId\"\xac\x05\n" +
+	"\bwrite_id\x18\x04 \x01(\fR\awriteId\"\xc7\x05\n" +
 	"\bOperator\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12\x14\n" +
 	"\x05stake\x18\x03 \x01(\x04R\x05stake\x12*\n" +
@@ -5990,7 +6583,8 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x0fstaked_until_ms\x186 \x01(\x03R\rstakedUntilMs\x12(\n" +
 	"\x10rotations_due_ms\x187 \x01(\x03R\x0erotationsDueMs\x12\"\n" +
 	"\raway_since_ms\x18d \x01(\x03R\vawaySinceMs\x12\x18\n" +
-	"\adormant\x18e \x01(\bR\adormant\"b\n" +
+	"\adormant\x18e \x01(\bR\adormant\x12\x19\n" +
+	"\aedition\x18\xac\x02 \x01(\rR\aedition\"b\n" +
 	"\x06Keeper\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\fR\boperator\x12\x12\n" +
@@ -6056,172 +6650,189 @@ func file_quorumglass_v1_records_proto_rawDescGZIP() []byte {
 	return file_quorumglass_v1_records_proto_rawDescData
 }
 
-var file_quorumglass_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_quorumglass_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_quorumglass_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_quorumglass_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_quorumglass_v1_records_proto_goTypes = []any{
 	(Stage)(0),                    // 0: quorumglass.v1.Stage
 	(Failure)(0),                  // 1: quorumglass.v1.Failure
 	(Question_Kind)(0),            // 2: quorumglass.v1.Question.Kind
 	(Question_Rule)(0),            // 3: quorumglass.v1.Question.Rule
-	(*Job)(nil),                   // 4: quorumglass.v1.Job
-	(*Roll)(nil),                  // 5: quorumglass.v1.Roll
-	(*Gateway)(nil),               // 6: quorumglass.v1.Gateway
-	(*JobSpec)(nil),               // 7: quorumglass.v1.JobSpec
-	(*Question)(nil),              // 8: quorumglass.v1.Question
-	(*Details)(nil),               // 9: quorumglass.v1.Details
-	(*Requested)(nil),             // 10: quorumglass.v1.Requested
-	(*Registry)(nil),              // 11: quorumglass.v1.Registry
-	(*Drawn)(nil),                 // 12: quorumglass.v1.Drawn
-	(*Beacon)(nil),                // 13: quorumglass.v1.Beacon
-	(*Member)(nil),                // 14: quorumglass.v1.Member
-	(*EpochKey)(nil),              // 15: quorumglass.v1.EpochKey
-	(*Dealing)(nil),               // 16: quorumglass.v1.Dealing
-	(*Keyed)(nil),                 // 17: quorumglass.v1.Keyed
-	(*Turnout)(nil),               // 18: quorumglass.v1.Turnout
-	(*Certificate)(nil),           // 19: quorumglass.v1.Certificate
-	(*Batch)(nil),                 // 20: quorumglass.v1.Batch
-	(*Revoked)(nil),               // 21: quorumglass.v1.Revoked
-	(*Enlarged)(nil),              // 22: quorumglass.v1.Enlarged
-	(*Release)(nil),               // 23: quorumglass.v1.Release
-	(*Lapse)(nil),                 // 24: quorumglass.v1.Lapse
-	(*Hold)(nil),                  // 25: quorumglass.v1.Hold
-	(*Carried)(nil),               // 26: quorumglass.v1.Carried
-	(*Moved)(nil),                 // 27: quorumglass.v1.Moved
-	(*Sealed)(nil),                // 28: quorumglass.v1.Sealed
-	(*LeftInLine)(nil),            // 29: quorumglass.v1.LeftInLine
-	(*Closed)(nil),                // 30: quorumglass.v1.Closed
-	(*Anchor)(nil),                // 31: quorumglass.v1.Anchor
-	(*Lost)(nil),                  // 32: quorumglass.v1.Lost
-	(*Freed)(nil),                 // 33: quorumglass.v1.Freed
-	(*Share)(nil),                 // 34: quorumglass.v1.Share
-	(*Final)(nil),                 // 35: quorumglass.v1.Final
-	(*Unlocked)(nil),              // 36: quorumglass.v1.Unlocked
-	(*Payment)(nil),               // 37: quorumglass.v1.Payment
-	(*Event)(nil),                 // 38: quorumglass.v1.Event
-	(*Charge)(nil),                // 39: quorumglass.v1.Charge
-	(*Amendment)(nil),             // 40: quorumglass.v1.Amendment
-	(*Edition)(nil),               // 41: quorumglass.v1.Edition
-	(*SetAside)(nil),              // 42: quorumglass.v1.SetAside
-	(*Signed)(nil),                // 43: quorumglass.v1.Signed
-	(*Transferred)(nil),           // 44: quorumglass.v1.Transferred
-	(*Operator)(nil),              // 45: quorumglass.v1.Operator
-	(*Keeper)(nil),                // 46: quorumglass.v1.Keeper
-	(*Custody)(nil),               // 47: quorumglass.v1.Custody
-	(*Relieved)(nil),              // 48: quorumglass.v1.Relieved
-	(*LogHead)(nil),               // 49: quorumglass.v1.LogHead
-	(*LogProof)(nil),              // 50: quorumglass.v1.LogProof
-	(*Receipt)(nil),               // 51: quorumglass.v1.Receipt
-	(*Question_Category)(nil),     // 52: quorumglass.v1.Question.Category
-	(*Question_Majority)(nil),     // 53: quorumglass.v1.Question.Majority
-	(*Details_Option)(nil),        // 54: quorumglass.v1.Details.Option
-	(*Registry_Entry)(nil),        // 55: quorumglass.v1.Registry.Entry
-	(*Certificate_Entry)(nil),     // 56: quorumglass.v1.Certificate.Entry
-	(*Certificate_Signature)(nil), // 57: quorumglass.v1.Certificate.Signature
-	(*Freed_Anchored)(nil),        // 58: quorumglass.v1.Freed.Anchored
-	(*Payment_Payout)(nil),        // 59: quorumglass.v1.Payment.Payout
-	(*Amendment_Signature)(nil),   // 60: quorumglass.v1.Amendment.Signature
-	(*LogProof_Leaf)(nil),         // 61: quorumglass.v1.LogProof.Leaf
-	(*Breakdown)(nil),             // 62: quorumglass.v1.Breakdown
-	(*Trouble)(nil),               // 63: quorumglass.v1.Trouble
-	(*Bundled)(nil),               // 64: quorumglass.v1.Bundled
-	(*RollMade)(nil),              // 65: quorumglass.v1.RollMade
-	(*RollChanged)(nil),           // 66: quorumglass.v1.RollChanged
-	(*Era)(nil),                   // 67: quorumglass.v1.Era
-	(*Refused)(nil),               // 68: quorumglass.v1.Refused
-	(*RowProof)(nil),              // 69: quorumglass.v1.RowProof
+	(Question_Base_Of)(0),         // 4: quorumglass.v1.Question.Base.Of
+	(Worked_Kind)(0),              // 5: quorumglass.v1.Worked.Kind
+	(*Job)(nil),                   // 6: quorumglass.v1.Job
+	(*Roll)(nil),                  // 7: quorumglass.v1.Roll
+	(*Gateway)(nil),               // 8: quorumglass.v1.Gateway
+	(*JobSpec)(nil),               // 9: quorumglass.v1.JobSpec
+	(*Electorate)(nil),            // 10: quorumglass.v1.Electorate
+	(*ElectorateSet)(nil),         // 11: quorumglass.v1.ElectorateSet
+	(*Question)(nil),              // 12: quorumglass.v1.Question
+	(*Details)(nil),               // 13: quorumglass.v1.Details
+	(*Requested)(nil),             // 14: quorumglass.v1.Requested
+	(*Registry)(nil),              // 15: quorumglass.v1.Registry
+	(*Drawn)(nil),                 // 16: quorumglass.v1.Drawn
+	(*Beacon)(nil),                // 17: quorumglass.v1.Beacon
+	(*Member)(nil),                // 18: quorumglass.v1.Member
+	(*EpochKey)(nil),              // 19: quorumglass.v1.EpochKey
+	(*Dealing)(nil),               // 20: quorumglass.v1.Dealing
+	(*Keyed)(nil),                 // 21: quorumglass.v1.Keyed
+	(*Turnout)(nil),               // 22: quorumglass.v1.Turnout
+	(*Certificate)(nil),           // 23: quorumglass.v1.Certificate
+	(*Batch)(nil),                 // 24: quorumglass.v1.Batch
+	(*Revoked)(nil),               // 25: quorumglass.v1.Revoked
+	(*Enlarged)(nil),              // 26: quorumglass.v1.Enlarged
+	(*Release)(nil),               // 27: quorumglass.v1.Release
+	(*Lapse)(nil),                 // 28: quorumglass.v1.Lapse
+	(*Hold)(nil),                  // 29: quorumglass.v1.Hold
+	(*Carried)(nil),               // 30: quorumglass.v1.Carried
+	(*Moved)(nil),                 // 31: quorumglass.v1.Moved
+	(*Sealed)(nil),                // 32: quorumglass.v1.Sealed
+	(*LeftInLine)(nil),            // 33: quorumglass.v1.LeftInLine
+	(*Closed)(nil),                // 34: quorumglass.v1.Closed
+	(*Anchor)(nil),                // 35: quorumglass.v1.Anchor
+	(*Lost)(nil),                  // 36: quorumglass.v1.Lost
+	(*Freed)(nil),                 // 37: quorumglass.v1.Freed
+	(*Share)(nil),                 // 38: quorumglass.v1.Share
+	(*Final)(nil),                 // 39: quorumglass.v1.Final
+	(*Unlocked)(nil),              // 40: quorumglass.v1.Unlocked
+	(*Payment)(nil),               // 41: quorumglass.v1.Payment
+	(*Event)(nil),                 // 42: quorumglass.v1.Event
+	(*Worked)(nil),                // 43: quorumglass.v1.Worked
+	(*Charge)(nil),                // 44: quorumglass.v1.Charge
+	(*Amendment)(nil),             // 45: quorumglass.v1.Amendment
+	(*Edition)(nil),               // 46: quorumglass.v1.Edition
+	(*SetAside)(nil),              // 47: quorumglass.v1.SetAside
+	(*Signed)(nil),                // 48: quorumglass.v1.Signed
+	(*Transferred)(nil),           // 49: quorumglass.v1.Transferred
+	(*Operator)(nil),              // 50: quorumglass.v1.Operator
+	(*Keeper)(nil),                // 51: quorumglass.v1.Keeper
+	(*Custody)(nil),               // 52: quorumglass.v1.Custody
+	(*Relieved)(nil),              // 53: quorumglass.v1.Relieved
+	(*LogHead)(nil),               // 54: quorumglass.v1.LogHead
+	(*LogProof)(nil),              // 55: quorumglass.v1.LogProof
+	(*Receipt)(nil),               // 56: quorumglass.v1.Receipt
+	(*Electorate_Limit)(nil),      // 57: quorumglass.v1.Electorate.Limit
+	(*Question_Category)(nil),     // 58: quorumglass.v1.Question.Category
+	(*Question_Majority)(nil),     // 59: quorumglass.v1.Question.Majority
+	(*Question_Base)(nil),         // 60: quorumglass.v1.Question.Base
+	(*Details_Option)(nil),        // 61: quorumglass.v1.Details.Option
+	(*Registry_Entry)(nil),        // 62: quorumglass.v1.Registry.Entry
+	(*Certificate_Entry)(nil),     // 63: quorumglass.v1.Certificate.Entry
+	(*Certificate_Signature)(nil), // 64: quorumglass.v1.Certificate.Signature
+	(*Freed_Anchored)(nil),        // 65: quorumglass.v1.Freed.Anchored
+	(*Payment_Payout)(nil),        // 66: quorumglass.v1.Payment.Payout
+	(*Worked_Piece)(nil),          // 67: quorumglass.v1.Worked.Piece
+	(*Amendment_Signature)(nil),   // 68: quorumglass.v1.Amendment.Signature
+	(*LogProof_Leaf)(nil),         // 69: quorumglass.v1.LogProof.Leaf
+	(*Breakdown)(nil),             // 70: quorumglass.v1.Breakdown
+	(*Trouble)(nil),               // 71: quorumglass.v1.Trouble
+	(*Bundled)(nil),               // 72: quorumglass.v1.Bundled
+	(*RollMade)(nil),              // 73: quorumglass.v1.RollMade
+	(*RollChanged)(nil),           // 74: quorumglass.v1.RollChanged
+	(*Era)(nil),                   // 75: quorumglass.v1.Era
+	(*Refused)(nil),               // 76: quorumglass.v1.Refused
+	(*RowProof)(nil),              // 77: quorumglass.v1.RowProof
 }
 var file_quorumglass_v1_records_proto_depIdxs = []int32{
 	0,  // 0: quorumglass.v1.Job.stage:type_name -> quorumglass.v1.Stage
-	10, // 1: quorumglass.v1.Job.requested:type_name -> quorumglass.v1.Requested
-	12, // 2: quorumglass.v1.Job.drawn:type_name -> quorumglass.v1.Drawn
-	17, // 3: quorumglass.v1.Job.keyed:type_name -> quorumglass.v1.Keyed
-	30, // 4: quorumglass.v1.Job.closed:type_name -> quorumglass.v1.Closed
-	35, // 5: quorumglass.v1.Job.final:type_name -> quorumglass.v1.Final
-	37, // 6: quorumglass.v1.Job.payment:type_name -> quorumglass.v1.Payment
-	16, // 7: quorumglass.v1.Job.dealings:type_name -> quorumglass.v1.Dealing
-	34, // 8: quorumglass.v1.Job.shares:type_name -> quorumglass.v1.Share
-	18, // 9: quorumglass.v1.Job.turnout:type_name -> quorumglass.v1.Turnout
-	31, // 10: quorumglass.v1.Job.anchors:type_name -> quorumglass.v1.Anchor
-	28, // 11: quorumglass.v1.Job.sealed:type_name -> quorumglass.v1.Sealed
-	5,  // 12: quorumglass.v1.Job.roll:type_name -> quorumglass.v1.Roll
-	43, // 13: quorumglass.v1.Job.signed:type_name -> quorumglass.v1.Signed
-	25, // 14: quorumglass.v1.Job.holds:type_name -> quorumglass.v1.Hold
-	27, // 15: quorumglass.v1.Job.moves:type_name -> quorumglass.v1.Moved
-	36, // 16: quorumglass.v1.Job.unlocked:type_name -> quorumglass.v1.Unlocked
-	26, // 17: quorumglass.v1.Job.carried:type_name -> quorumglass.v1.Carried
-	8,  // 18: quorumglass.v1.JobSpec.questions:type_name -> quorumglass.v1.Question
-	6,  // 19: quorumglass.v1.JobSpec.gateways:type_name -> quorumglass.v1.Gateway
-	62, // 20: quorumglass.v1.JobSpec.breakdowns:type_name -> quorumglass.v1.Breakdown
-	2,  // 21: quorumglass.v1.Question.kind:type_name -> quorumglass.v1.Question.Kind
-	52, // 22: quorumglass.v1.Question.categories:type_name -> quorumglass.v1.Question.Category
-	53, // 23: quorumglass.v1.Question.majority:type_name -> quorumglass.v1.Question.Majority
-	3,  // 24: quorumglass.v1.Question.rule:type_name -> quorumglass.v1.Question.Rule
-	54, // 25: quorumglass.v1.Details.options:type_name -> quorumglass.v1.Details.Option
-	7,  // 26: quorumglass.v1.Requested.spec:type_name -> quorumglass.v1.JobSpec
-	6,  // 27: quorumglass.v1.Requested.gateways:type_name -> quorumglass.v1.Gateway
-	55, // 28: quorumglass.v1.Registry.entries:type_name -> quorumglass.v1.Registry.Entry
-	13, // 29: quorumglass.v1.Drawn.beacon:type_name -> quorumglass.v1.Beacon
-	14, // 30: quorumglass.v1.Drawn.committee:type_name -> quorumglass.v1.Member
-	15, // 31: quorumglass.v1.Member.key:type_name -> quorumglass.v1.EpochKey
-	16, // 32: quorumglass.v1.Keyed.dealings:type_name -> quorumglass.v1.Dealing
-	56, // 33: quorumglass.v1.Certificate.entries:type_name -> quorumglass.v1.Certificate.Entry
-	57, // 34: quorumglass.v1.Certificate.signatures:type_name -> quorumglass.v1.Certificate.Signature
-	19, // 35: quorumglass.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
-	23, // 36: quorumglass.v1.Hold.release:type_name -> quorumglass.v1.Release
-	24, // 37: quorumglass.v1.Hold.lapses:type_name -> quorumglass.v1.Lapse
-	23, // 38: quorumglass.v1.Hold.report:type_name -> quorumglass.v1.Release
-	25, // 39: quorumglass.v1.Sealed.holds:type_name -> quorumglass.v1.Hold
-	18, // 40: quorumglass.v1.Sealed.turnout:type_name -> quorumglass.v1.Turnout
-	63, // 41: quorumglass.v1.Sealed.troubles:type_name -> quorumglass.v1.Trouble
-	18, // 42: quorumglass.v1.Closed.turnout:type_name -> quorumglass.v1.Turnout
-	58, // 43: quorumglass.v1.Freed.anchors:type_name -> quorumglass.v1.Freed.Anchored
-	1,  // 44: quorumglass.v1.Final.failure:type_name -> quorumglass.v1.Failure
-	34, // 45: quorumglass.v1.Final.shares:type_name -> quorumglass.v1.Share
-	18, // 46: quorumglass.v1.Final.turnout:type_name -> quorumglass.v1.Turnout
-	5,  // 47: quorumglass.v1.Final.roll:type_name -> quorumglass.v1.Roll
-	59, // 48: quorumglass.v1.Payment.payouts:type_name -> quorumglass.v1.Payment.Payout
-	10, // 49: quorumglass.v1.Event.requested:type_name -> quorumglass.v1.Requested
-	12, // 50: quorumglass.v1.Event.drawn:type_name -> quorumglass.v1.Drawn
-	17, // 51: quorumglass.v1.Event.keyed:type_name -> quorumglass.v1.Keyed
-	20, // 52: quorumglass.v1.Event.batch:type_name -> quorumglass.v1.Batch
-	30, // 53: quorumglass.v1.Event.closed:type_name -> quorumglass.v1.Closed
-	35, // 54: quorumglass.v1.Event.final:type_name -> quorumglass.v1.Final
-	37, // 55: quorumglass.v1.Event.payment:type_name -> quorumglass.v1.Payment
-	28, // 56: quorumglass.v1.Event.sealed:type_name -> quorumglass.v1.Sealed
-	21, // 57: quorumglass.v1.Event.revoked:type_name -> quorumglass.v1.Revoked
-	22, // 58: quorumglass.v1.Event.enlarged:type_name -> quorumglass.v1.Enlarged
-	29, // 59: quorumglass.v1.Event.left_in_line:type_name -> quorumglass.v1.LeftInLine
-	32, // 60: quorumglass.v1.Event.lost:type_name -> quorumglass.v1.Lost
-	27, // 61: quorumglass.v1.Event.moved:type_name -> quorumglass.v1.Moved
-	36, // 62: quorumglass.v1.Event.unlocked:type_name -> quorumglass.v1.Unlocked
-	26, // 63: quorumglass.v1.Event.carried:type_name -> quorumglass.v1.Carried
-	33, // 64: quorumglass.v1.Event.freed:type_name -> quorumglass.v1.Freed
-	44, // 65: quorumglass.v1.Event.transferred:type_name -> quorumglass.v1.Transferred
-	45, // 66: quorumglass.v1.Event.operator:type_name -> quorumglass.v1.Operator
-	47, // 67: quorumglass.v1.Event.custody:type_name -> quorumglass.v1.Custody
-	48, // 68: quorumglass.v1.Event.relieved:type_name -> quorumglass.v1.Relieved
-	40, // 69: quorumglass.v1.Event.amended:type_name -> quorumglass.v1.Amendment
-	41, // 70: quorumglass.v1.Event.edition:type_name -> quorumglass.v1.Edition
-	42, // 71: quorumglass.v1.Event.set_aside:type_name -> quorumglass.v1.SetAside
-	64, // 72: quorumglass.v1.Event.bundled:type_name -> quorumglass.v1.Bundled
-	65, // 73: quorumglass.v1.Event.roll_made:type_name -> quorumglass.v1.RollMade
-	66, // 74: quorumglass.v1.Event.roll_changed:type_name -> quorumglass.v1.RollChanged
-	67, // 75: quorumglass.v1.Event.era:type_name -> quorumglass.v1.Era
-	68, // 76: quorumglass.v1.Event.refused:type_name -> quorumglass.v1.Refused
-	39, // 77: quorumglass.v1.Event.charge:type_name -> quorumglass.v1.Charge
-	43, // 78: quorumglass.v1.Event.signed:type_name -> quorumglass.v1.Signed
-	60, // 79: quorumglass.v1.Amendment.signatures:type_name -> quorumglass.v1.Amendment.Signature
-	15, // 80: quorumglass.v1.Operator.key:type_name -> quorumglass.v1.EpochKey
-	43, // 81: quorumglass.v1.Operator.key_signed:type_name -> quorumglass.v1.Signed
-	61, // 82: quorumglass.v1.LogProof.leaves:type_name -> quorumglass.v1.LogProof.Leaf
-	50, // 83: quorumglass.v1.Receipt.proof:type_name -> quorumglass.v1.LogProof
-	69, // 84: quorumglass.v1.Receipt.row:type_name -> quorumglass.v1.RowProof
-	50, // 85: quorumglass.v1.Receipt.eras:type_name -> quorumglass.v1.LogProof
-	86, // [86:86] is the sub-list for method output_type
-	86, // [86:86] is the sub-list for method input_type
-	86, // [86:86] is the sub-list for extension type_name
-	86, // [86:86] is the sub-list for extension extendee
-	0,  // [0:86] is the sub-list for field type_name
+	14, // 1: quorumglass.v1.Job.requested:type_name -> quorumglass.v1.Requested
+	16, // 2: quorumglass.v1.Job.drawn:type_name -> quorumglass.v1.Drawn
+	21, // 3: quorumglass.v1.Job.keyed:type_name -> quorumglass.v1.Keyed
+	34, // 4: quorumglass.v1.Job.closed:type_name -> quorumglass.v1.Closed
+	39, // 5: quorumglass.v1.Job.final:type_name -> quorumglass.v1.Final
+	41, // 6: quorumglass.v1.Job.payment:type_name -> quorumglass.v1.Payment
+	20, // 7: quorumglass.v1.Job.dealings:type_name -> quorumglass.v1.Dealing
+	38, // 8: quorumglass.v1.Job.shares:type_name -> quorumglass.v1.Share
+	22, // 9: quorumglass.v1.Job.turnout:type_name -> quorumglass.v1.Turnout
+	35, // 10: quorumglass.v1.Job.anchors:type_name -> quorumglass.v1.Anchor
+	32, // 11: quorumglass.v1.Job.sealed:type_name -> quorumglass.v1.Sealed
+	7,  // 12: quorumglass.v1.Job.roll:type_name -> quorumglass.v1.Roll
+	48, // 13: quorumglass.v1.Job.signed:type_name -> quorumglass.v1.Signed
+	29, // 14: quorumglass.v1.Job.holds:type_name -> quorumglass.v1.Hold
+	31, // 15: quorumglass.v1.Job.moves:type_name -> quorumglass.v1.Moved
+	40, // 16: quorumglass.v1.Job.unlocked:type_name -> quorumglass.v1.Unlocked
+	30, // 17: quorumglass.v1.Job.carried:type_name -> quorumglass.v1.Carried
+	11, // 18: quorumglass.v1.Roll.electorate:type_name -> quorumglass.v1.ElectorateSet
+	12, // 19: quorumglass.v1.JobSpec.questions:type_name -> quorumglass.v1.Question
+	8,  // 20: quorumglass.v1.JobSpec.gateways:type_name -> quorumglass.v1.Gateway
+	70, // 21: quorumglass.v1.JobSpec.breakdowns:type_name -> quorumglass.v1.Breakdown
+	10, // 22: quorumglass.v1.JobSpec.electorate:type_name -> quorumglass.v1.Electorate
+	57, // 23: quorumglass.v1.Electorate.limits:type_name -> quorumglass.v1.Electorate.Limit
+	2,  // 24: quorumglass.v1.Question.kind:type_name -> quorumglass.v1.Question.Kind
+	58, // 25: quorumglass.v1.Question.categories:type_name -> quorumglass.v1.Question.Category
+	59, // 26: quorumglass.v1.Question.majority:type_name -> quorumglass.v1.Question.Majority
+	3,  // 27: quorumglass.v1.Question.rule:type_name -> quorumglass.v1.Question.Rule
+	60, // 28: quorumglass.v1.Question.base:type_name -> quorumglass.v1.Question.Base
+	61, // 29: quorumglass.v1.Details.options:type_name -> quorumglass.v1.Details.Option
+	9,  // 30: quorumglass.v1.Requested.spec:type_name -> quorumglass.v1.JobSpec
+	8,  // 31: quorumglass.v1.Requested.gateways:type_name -> quorumglass.v1.Gateway
+	62, // 32: quorumglass.v1.Registry.entries:type_name -> quorumglass.v1.Registry.Entry
+	17, // 33: quorumglass.v1.Drawn.beacon:type_name -> quorumglass.v1.Beacon
+	18, // 34: quorumglass.v1.Drawn.committee:type_name -> quorumglass.v1.Member
+	19, // 35: quorumglass.v1.Member.key:type_name -> quorumglass.v1.EpochKey
+	20, // 36: quorumglass.v1.Keyed.dealings:type_name -> quorumglass.v1.Dealing
+	63, // 37: quorumglass.v1.Certificate.entries:type_name -> quorumglass.v1.Certificate.Entry
+	64, // 38: quorumglass.v1.Certificate.signatures:type_name -> quorumglass.v1.Certificate.Signature
+	23, // 39: quorumglass.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
+	27, // 40: quorumglass.v1.Hold.release:type_name -> quorumglass.v1.Release
+	28, // 41: quorumglass.v1.Hold.lapses:type_name -> quorumglass.v1.Lapse
+	27, // 42: quorumglass.v1.Hold.report:type_name -> quorumglass.v1.Release
+	29, // 43: quorumglass.v1.Sealed.holds:type_name -> quorumglass.v1.Hold
+	22, // 44: quorumglass.v1.Sealed.turnout:type_name -> quorumglass.v1.Turnout
+	71, // 45: quorumglass.v1.Sealed.troubles:type_name -> quorumglass.v1.Trouble
+	22, // 46: quorumglass.v1.Closed.turnout:type_name -> quorumglass.v1.Turnout
+	65, // 47: quorumglass.v1.Freed.anchors:type_name -> quorumglass.v1.Freed.Anchored
+	1,  // 48: quorumglass.v1.Final.failure:type_name -> quorumglass.v1.Failure
+	38, // 49: quorumglass.v1.Final.shares:type_name -> quorumglass.v1.Share
+	22, // 50: quorumglass.v1.Final.turnout:type_name -> quorumglass.v1.Turnout
+	7,  // 51: quorumglass.v1.Final.roll:type_name -> quorumglass.v1.Roll
+	66, // 52: quorumglass.v1.Payment.payouts:type_name -> quorumglass.v1.Payment.Payout
+	14, // 53: quorumglass.v1.Event.requested:type_name -> quorumglass.v1.Requested
+	16, // 54: quorumglass.v1.Event.drawn:type_name -> quorumglass.v1.Drawn
+	21, // 55: quorumglass.v1.Event.keyed:type_name -> quorumglass.v1.Keyed
+	24, // 56: quorumglass.v1.Event.batch:type_name -> quorumglass.v1.Batch
+	34, // 57: quorumglass.v1.Event.closed:type_name -> quorumglass.v1.Closed
+	39, // 58: quorumglass.v1.Event.final:type_name -> quorumglass.v1.Final
+	41, // 59: quorumglass.v1.Event.payment:type_name -> quorumglass.v1.Payment
+	32, // 60: quorumglass.v1.Event.sealed:type_name -> quorumglass.v1.Sealed
+	25, // 61: quorumglass.v1.Event.revoked:type_name -> quorumglass.v1.Revoked
+	26, // 62: quorumglass.v1.Event.enlarged:type_name -> quorumglass.v1.Enlarged
+	33, // 63: quorumglass.v1.Event.left_in_line:type_name -> quorumglass.v1.LeftInLine
+	36, // 64: quorumglass.v1.Event.lost:type_name -> quorumglass.v1.Lost
+	31, // 65: quorumglass.v1.Event.moved:type_name -> quorumglass.v1.Moved
+	40, // 66: quorumglass.v1.Event.unlocked:type_name -> quorumglass.v1.Unlocked
+	30, // 67: quorumglass.v1.Event.carried:type_name -> quorumglass.v1.Carried
+	37, // 68: quorumglass.v1.Event.freed:type_name -> quorumglass.v1.Freed
+	49, // 69: quorumglass.v1.Event.transferred:type_name -> quorumglass.v1.Transferred
+	50, // 70: quorumglass.v1.Event.operator:type_name -> quorumglass.v1.Operator
+	52, // 71: quorumglass.v1.Event.custody:type_name -> quorumglass.v1.Custody
+	53, // 72: quorumglass.v1.Event.relieved:type_name -> quorumglass.v1.Relieved
+	45, // 73: quorumglass.v1.Event.amended:type_name -> quorumglass.v1.Amendment
+	46, // 74: quorumglass.v1.Event.edition:type_name -> quorumglass.v1.Edition
+	47, // 75: quorumglass.v1.Event.set_aside:type_name -> quorumglass.v1.SetAside
+	72, // 76: quorumglass.v1.Event.bundled:type_name -> quorumglass.v1.Bundled
+	73, // 77: quorumglass.v1.Event.roll_made:type_name -> quorumglass.v1.RollMade
+	74, // 78: quorumglass.v1.Event.roll_changed:type_name -> quorumglass.v1.RollChanged
+	75, // 79: quorumglass.v1.Event.era:type_name -> quorumglass.v1.Era
+	76, // 80: quorumglass.v1.Event.refused:type_name -> quorumglass.v1.Refused
+	43, // 81: quorumglass.v1.Event.worked:type_name -> quorumglass.v1.Worked
+	11, // 82: quorumglass.v1.Event.electorate_set:type_name -> quorumglass.v1.ElectorateSet
+	44, // 83: quorumglass.v1.Event.charge:type_name -> quorumglass.v1.Charge
+	48, // 84: quorumglass.v1.Event.signed:type_name -> quorumglass.v1.Signed
+	67, // 85: quorumglass.v1.Worked.pieces:type_name -> quorumglass.v1.Worked.Piece
+	68, // 86: quorumglass.v1.Amendment.signatures:type_name -> quorumglass.v1.Amendment.Signature
+	19, // 87: quorumglass.v1.Operator.key:type_name -> quorumglass.v1.EpochKey
+	48, // 88: quorumglass.v1.Operator.key_signed:type_name -> quorumglass.v1.Signed
+	69, // 89: quorumglass.v1.LogProof.leaves:type_name -> quorumglass.v1.LogProof.Leaf
+	55, // 90: quorumglass.v1.Receipt.proof:type_name -> quorumglass.v1.LogProof
+	77, // 91: quorumglass.v1.Receipt.row:type_name -> quorumglass.v1.RowProof
+	55, // 92: quorumglass.v1.Receipt.eras:type_name -> quorumglass.v1.LogProof
+	4,  // 93: quorumglass.v1.Question.Base.of:type_name -> quorumglass.v1.Question.Base.Of
+	5,  // 94: quorumglass.v1.Worked.Piece.kind:type_name -> quorumglass.v1.Worked.Kind
+	95, // [95:95] is the sub-list for method output_type
+	95, // [95:95] is the sub-list for method input_type
+	95, // [95:95] is the sub-list for extension type_name
+	95, // [95:95] is the sub-list for extension extendee
+	0,  // [0:95] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_records_proto_init() }
@@ -6232,7 +6843,7 @@ func file_quorumglass_v1_records_proto_init() {
 	file_quorumglass_v1_eras_proto_init()
 	file_quorumglass_v1_rolls_proto_init()
 	file_quorumglass_v1_rows_proto_init()
-	file_quorumglass_v1_records_proto_msgTypes[34].OneofWrappers = []any{
+	file_quorumglass_v1_records_proto_msgTypes[36].OneofWrappers = []any{
 		(*Event_Requested)(nil),
 		(*Event_Drawn)(nil),
 		(*Event_Keyed)(nil),
@@ -6261,14 +6872,16 @@ func file_quorumglass_v1_records_proto_init() {
 		(*Event_RollChanged)(nil),
 		(*Event_Era)(nil),
 		(*Event_Refused)(nil),
+		(*Event_Worked)(nil),
+		(*Event_ElectorateSet)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_records_proto_rawDesc), len(file_quorumglass_v1_records_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   58,
+			NumEnums:      6,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

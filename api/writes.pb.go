@@ -133,6 +133,7 @@ type Write struct {
 	//	*Write_Move
 	//	*Write_NoteStored
 	//	*Write_Unlock
+	//	*Write_SetElectorate
 	Action        isWrite_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -419,6 +420,15 @@ func (x *Write) GetUnlock() *Unlock {
 	return nil
 }
 
+func (x *Write) GetSetElectorate() *SetElectorate {
+	if x != nil {
+		if x, ok := x.Action.(*Write_SetElectorate); ok {
+			return x.SetElectorate
+		}
+	}
+	return nil
+}
+
 type isWrite_Action interface {
 	isWrite_Action()
 }
@@ -520,6 +530,10 @@ type Write_Unlock struct {
 	Unlock *Unlock `protobuf:"bytes,105,opt,name=unlock,proto3,oneof"`
 }
 
+type Write_SetElectorate struct {
+	SetElectorate *SetElectorate `protobuf:"bytes,300,opt,name=set_electorate,json=setElectorate,proto3,oneof"`
+}
+
 func (*Write_Transfer) isWrite_Action() {}
 
 func (*Write_Register) isWrite_Action() {}
@@ -567,6 +581,8 @@ func (*Write_Move) isWrite_Action() {}
 func (*Write_NoteStored) isWrite_Action() {}
 
 func (*Write_Unlock) isWrite_Action() {}
+
+func (*Write_SetElectorate) isWrite_Action() {}
 
 type Transfer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1008,6 +1024,77 @@ func (x *Move) GetClosesMs() int64 {
 	return 0
 }
 
+// SetElectorate says how many a contest admits, now that its roll has changed. It is signed or countersigned
+// by the registrar, once the job has its key and before it closes. No edition takes it yet.
+type SetElectorate struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Job       uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Registrar []byte                 `protobuf:"bytes,2,opt,name=registrar,proto3" json:"registrar,omitempty"`
+	// It is refused as Stale unless the roll is at this revision, and no other size has been given for that.
+	RollRevision  uint64 `protobuf:"varint,3,opt,name=roll_revision,json=rollRevision,proto3" json:"roll_revision,omitempty"`
+	Size          uint32 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetElectorate) Reset() {
+	*x = SetElectorate{}
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetElectorate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetElectorate) ProtoMessage() {}
+
+func (x *SetElectorate) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetElectorate.ProtoReflect.Descriptor instead.
+func (*SetElectorate) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SetElectorate) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *SetElectorate) GetRegistrar() []byte {
+	if x != nil {
+		return x.Registrar
+	}
+	return nil
+}
+
+func (x *SetElectorate) GetRollRevision() uint64 {
+	if x != nil {
+		return x.RollRevision
+	}
+	return 0
+}
+
+func (x *SetElectorate) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 // NoteStored is a member's word that it has opened and synced its slice.
 type NoteStored struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1018,7 +1105,7 @@ type NoteStored struct {
 
 func (x *NoteStored) Reset() {
 	*x = NoteStored{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[11]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1117,7 @@ func (x *NoteStored) String() string {
 func (*NoteStored) ProtoMessage() {}
 
 func (x *NoteStored) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[11]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1130,7 @@ func (x *NoteStored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteStored.ProtoReflect.Descriptor instead.
 func (*NoteStored) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{11}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NoteStored) GetJob() uint64 {
@@ -1065,7 +1152,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1164,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1177,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{12}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Unlock) GetJob() uint64 {
@@ -1123,7 +1210,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1222,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1235,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{13}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Revoke) GetJob() uint64 {
@@ -1184,7 +1271,7 @@ type Enlarge struct {
 
 func (x *Enlarge) Reset() {
 	*x = Enlarge{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1283,7 @@ func (x *Enlarge) String() string {
 func (*Enlarge) ProtoMessage() {}
 
 func (x *Enlarge) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1296,7 @@ func (x *Enlarge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enlarge.ProtoReflect.Descriptor instead.
 func (*Enlarge) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{14}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Enlarge) GetJob() uint64 {
@@ -1238,7 +1325,7 @@ type CountLine struct {
 
 func (x *CountLine) Reset() {
 	*x = CountLine{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1337,7 @@ func (x *CountLine) String() string {
 func (*CountLine) ProtoMessage() {}
 
 func (x *CountLine) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1350,7 @@ func (x *CountLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountLine.ProtoReflect.Descriptor instead.
 func (*CountLine) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{15}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CountLine) GetJob() uint64 {
@@ -1291,7 +1378,7 @@ type Deal struct {
 
 func (x *Deal) Reset() {
 	*x = Deal{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[16]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1390,7 @@ func (x *Deal) String() string {
 func (*Deal) ProtoMessage() {}
 
 func (x *Deal) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[16]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1403,7 @@ func (x *Deal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deal.ProtoReflect.Descriptor instead.
 func (*Deal) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{16}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Deal) GetJob() uint64 {
@@ -1344,7 +1431,7 @@ type SetAnchor struct {
 
 func (x *SetAnchor) Reset() {
 	*x = SetAnchor{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[17]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1443,7 @@ func (x *SetAnchor) String() string {
 func (*SetAnchor) ProtoMessage() {}
 
 func (x *SetAnchor) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[17]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1456,7 @@ func (x *SetAnchor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAnchor.ProtoReflect.Descriptor instead.
 func (*SetAnchor) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{17}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetAnchor) GetJob() uint64 {
@@ -1397,7 +1484,7 @@ type ReportLoss struct {
 
 func (x *ReportLoss) Reset() {
 	*x = ReportLoss{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[18]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1496,7 @@ func (x *ReportLoss) String() string {
 func (*ReportLoss) ProtoMessage() {}
 
 func (x *ReportLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[18]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1509,7 @@ func (x *ReportLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoss.ProtoReflect.Descriptor instead.
 func (*ReportLoss) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{18}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReportLoss) GetJob() uint64 {
@@ -1446,7 +1533,7 @@ type GiveShare struct {
 
 func (x *GiveShare) Reset() {
 	*x = GiveShare{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[19]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1545,7 @@ func (x *GiveShare) String() string {
 func (*GiveShare) ProtoMessage() {}
 
 func (x *GiveShare) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[19]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1558,7 @@ func (x *GiveShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveShare.ProtoReflect.Descriptor instead.
 func (*GiveShare) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{19}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GiveShare) GetJob() uint64 {
@@ -1514,7 +1601,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[20]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1613,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[20]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1626,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{20}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Publish) GetJob() uint64 {
@@ -1568,7 +1655,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[21]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1667,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[21]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1680,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{21}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Heartbeat) GetLatestEdition() uint32 {
@@ -1630,7 +1717,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[22]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1729,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[22]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1742,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{22}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Outcome) GetJob() uint64 {
@@ -1730,7 +1817,7 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\x06signer\x18\x01 \x01(\fR\x06signer\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\fR\x05write\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12)\n" +
-	"\x10saved_attachment\x18d \x01(\fR\x0fsavedAttachment\"\xa2\v\n" +
+	"\x10saved_attachment\x18d \x01(\fR\x0fsavedAttachment\"\xeb\v\n" +
 	"\x05Write\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\fR\anetwork\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x1d\n" +
@@ -1768,7 +1855,8 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\x04move\x18g \x01(\v2\x14.quorumglass.v1.MoveH\x00R\x04move\x12=\n" +
 	"\vnote_stored\x18h \x01(\v2\x1a.quorumglass.v1.NoteStoredH\x00R\n" +
 	"noteStored\x120\n" +
-	"\x06unlock\x18i \x01(\v2\x16.quorumglass.v1.UnlockH\x00R\x06unlockB\b\n" +
+	"\x06unlock\x18i \x01(\v2\x16.quorumglass.v1.UnlockH\x00R\x06unlock\x12G\n" +
+	"\x0eset_electorate\x18\xac\x02 \x01(\v2\x1d.quorumglass.v1.SetElectorateH\x00R\rsetElectorateB\b\n" +
 	"\x06action\"2\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\fR\x02to\x12\x16\n" +
@@ -1792,7 +1880,12 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\x04Move\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x1b\n" +
-	"\tcloses_ms\x18\x03 \x01(\x03R\bclosesMs\"\x1e\n" +
+	"\tcloses_ms\x18\x03 \x01(\x03R\bclosesMs\"x\n" +
+	"\rSetElectorate\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1c\n" +
+	"\tregistrar\x18\x02 \x01(\fR\tregistrar\x12#\n" +
+	"\rroll_revision\x18\x03 \x01(\x04R\frollRevision\x12\x12\n" +
+	"\x04size\x18\x04 \x01(\rR\x04size\"\x1e\n" +
 	"\n" +
 	"NoteStored\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\"=\n" +
@@ -1853,72 +1946,74 @@ func file_quorumglass_v1_writes_proto_rawDescGZIP() []byte {
 	return file_quorumglass_v1_writes_proto_rawDescData
 }
 
-var file_quorumglass_v1_writes_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_quorumglass_v1_writes_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_quorumglass_v1_writes_proto_goTypes = []any{
-	(*SignedWrite)(nil), // 0: quorumglass.v1.SignedWrite
-	(*Write)(nil),       // 1: quorumglass.v1.Write
-	(*Transfer)(nil),    // 2: quorumglass.v1.Transfer
-	(*Register)(nil),    // 3: quorumglass.v1.Register
-	(*Rotate)(nil),      // 4: quorumglass.v1.Rotate
-	(*Leave)(nil),       // 5: quorumglass.v1.Leave
-	(*Entrust)(nil),     // 6: quorumglass.v1.Entrust
-	(*Keep)(nil),        // 7: quorumglass.v1.Keep
-	(*HandedOver)(nil),  // 8: quorumglass.v1.HandedOver
-	(*Cancel)(nil),      // 9: quorumglass.v1.Cancel
-	(*Move)(nil),        // 10: quorumglass.v1.Move
-	(*NoteStored)(nil),  // 11: quorumglass.v1.NoteStored
-	(*Unlock)(nil),      // 12: quorumglass.v1.Unlock
-	(*Revoke)(nil),      // 13: quorumglass.v1.Revoke
-	(*Enlarge)(nil),     // 14: quorumglass.v1.Enlarge
-	(*CountLine)(nil),   // 15: quorumglass.v1.CountLine
-	(*Deal)(nil),        // 16: quorumglass.v1.Deal
-	(*SetAnchor)(nil),   // 17: quorumglass.v1.SetAnchor
-	(*ReportLoss)(nil),  // 18: quorumglass.v1.ReportLoss
-	(*GiveShare)(nil),   // 19: quorumglass.v1.GiveShare
-	(*Publish)(nil),     // 20: quorumglass.v1.Publish
-	(*Heartbeat)(nil),   // 21: quorumglass.v1.Heartbeat
-	(*Outcome)(nil),     // 22: quorumglass.v1.Outcome
-	(*JobSpec)(nil),     // 23: quorumglass.v1.JobSpec
-	(*Amendment)(nil),   // 24: quorumglass.v1.Amendment
-	(*MakeRoll)(nil),    // 25: quorumglass.v1.MakeRoll
-	(*ChangeRoll)(nil),  // 26: quorumglass.v1.ChangeRoll
-	(*EpochKey)(nil),    // 27: quorumglass.v1.EpochKey
-	(*Final)(nil),       // 28: quorumglass.v1.Final
+	(*SignedWrite)(nil),   // 0: quorumglass.v1.SignedWrite
+	(*Write)(nil),         // 1: quorumglass.v1.Write
+	(*Transfer)(nil),      // 2: quorumglass.v1.Transfer
+	(*Register)(nil),      // 3: quorumglass.v1.Register
+	(*Rotate)(nil),        // 4: quorumglass.v1.Rotate
+	(*Leave)(nil),         // 5: quorumglass.v1.Leave
+	(*Entrust)(nil),       // 6: quorumglass.v1.Entrust
+	(*Keep)(nil),          // 7: quorumglass.v1.Keep
+	(*HandedOver)(nil),    // 8: quorumglass.v1.HandedOver
+	(*Cancel)(nil),        // 9: quorumglass.v1.Cancel
+	(*Move)(nil),          // 10: quorumglass.v1.Move
+	(*SetElectorate)(nil), // 11: quorumglass.v1.SetElectorate
+	(*NoteStored)(nil),    // 12: quorumglass.v1.NoteStored
+	(*Unlock)(nil),        // 13: quorumglass.v1.Unlock
+	(*Revoke)(nil),        // 14: quorumglass.v1.Revoke
+	(*Enlarge)(nil),       // 15: quorumglass.v1.Enlarge
+	(*CountLine)(nil),     // 16: quorumglass.v1.CountLine
+	(*Deal)(nil),          // 17: quorumglass.v1.Deal
+	(*SetAnchor)(nil),     // 18: quorumglass.v1.SetAnchor
+	(*ReportLoss)(nil),    // 19: quorumglass.v1.ReportLoss
+	(*GiveShare)(nil),     // 20: quorumglass.v1.GiveShare
+	(*Publish)(nil),       // 21: quorumglass.v1.Publish
+	(*Heartbeat)(nil),     // 22: quorumglass.v1.Heartbeat
+	(*Outcome)(nil),       // 23: quorumglass.v1.Outcome
+	(*JobSpec)(nil),       // 24: quorumglass.v1.JobSpec
+	(*Amendment)(nil),     // 25: quorumglass.v1.Amendment
+	(*MakeRoll)(nil),      // 26: quorumglass.v1.MakeRoll
+	(*ChangeRoll)(nil),    // 27: quorumglass.v1.ChangeRoll
+	(*EpochKey)(nil),      // 28: quorumglass.v1.EpochKey
+	(*Final)(nil),         // 29: quorumglass.v1.Final
 }
 var file_quorumglass_v1_writes_proto_depIdxs = []int32{
 	2,  // 0: quorumglass.v1.Write.transfer:type_name -> quorumglass.v1.Transfer
 	3,  // 1: quorumglass.v1.Write.register:type_name -> quorumglass.v1.Register
 	4,  // 2: quorumglass.v1.Write.rotate:type_name -> quorumglass.v1.Rotate
 	5,  // 3: quorumglass.v1.Write.leave:type_name -> quorumglass.v1.Leave
-	23, // 4: quorumglass.v1.Write.request:type_name -> quorumglass.v1.JobSpec
+	24, // 4: quorumglass.v1.Write.request:type_name -> quorumglass.v1.JobSpec
 	9,  // 5: quorumglass.v1.Write.cancel:type_name -> quorumglass.v1.Cancel
-	16, // 6: quorumglass.v1.Write.deal:type_name -> quorumglass.v1.Deal
-	19, // 7: quorumglass.v1.Write.give_share:type_name -> quorumglass.v1.GiveShare
-	20, // 8: quorumglass.v1.Write.publish:type_name -> quorumglass.v1.Publish
-	21, // 9: quorumglass.v1.Write.heartbeat:type_name -> quorumglass.v1.Heartbeat
-	17, // 10: quorumglass.v1.Write.set_anchor:type_name -> quorumglass.v1.SetAnchor
-	18, // 11: quorumglass.v1.Write.report_loss:type_name -> quorumglass.v1.ReportLoss
-	13, // 12: quorumglass.v1.Write.revoke:type_name -> quorumglass.v1.Revoke
-	14, // 13: quorumglass.v1.Write.enlarge:type_name -> quorumglass.v1.Enlarge
-	15, // 14: quorumglass.v1.Write.count_line:type_name -> quorumglass.v1.CountLine
+	17, // 6: quorumglass.v1.Write.deal:type_name -> quorumglass.v1.Deal
+	20, // 7: quorumglass.v1.Write.give_share:type_name -> quorumglass.v1.GiveShare
+	21, // 8: quorumglass.v1.Write.publish:type_name -> quorumglass.v1.Publish
+	22, // 9: quorumglass.v1.Write.heartbeat:type_name -> quorumglass.v1.Heartbeat
+	18, // 10: quorumglass.v1.Write.set_anchor:type_name -> quorumglass.v1.SetAnchor
+	19, // 11: quorumglass.v1.Write.report_loss:type_name -> quorumglass.v1.ReportLoss
+	14, // 12: quorumglass.v1.Write.revoke:type_name -> quorumglass.v1.Revoke
+	15, // 13: quorumglass.v1.Write.enlarge:type_name -> quorumglass.v1.Enlarge
+	16, // 14: quorumglass.v1.Write.count_line:type_name -> quorumglass.v1.CountLine
 	6,  // 15: quorumglass.v1.Write.entrust:type_name -> quorumglass.v1.Entrust
 	7,  // 16: quorumglass.v1.Write.keep:type_name -> quorumglass.v1.Keep
 	8,  // 17: quorumglass.v1.Write.handed_over:type_name -> quorumglass.v1.HandedOver
-	24, // 18: quorumglass.v1.Write.amend:type_name -> quorumglass.v1.Amendment
-	25, // 19: quorumglass.v1.Write.make_roll:type_name -> quorumglass.v1.MakeRoll
-	26, // 20: quorumglass.v1.Write.change_roll:type_name -> quorumglass.v1.ChangeRoll
+	25, // 18: quorumglass.v1.Write.amend:type_name -> quorumglass.v1.Amendment
+	26, // 19: quorumglass.v1.Write.make_roll:type_name -> quorumglass.v1.MakeRoll
+	27, // 20: quorumglass.v1.Write.change_roll:type_name -> quorumglass.v1.ChangeRoll
 	10, // 21: quorumglass.v1.Write.move:type_name -> quorumglass.v1.Move
-	11, // 22: quorumglass.v1.Write.note_stored:type_name -> quorumglass.v1.NoteStored
-	12, // 23: quorumglass.v1.Write.unlock:type_name -> quorumglass.v1.Unlock
-	27, // 24: quorumglass.v1.Register.key:type_name -> quorumglass.v1.EpochKey
-	27, // 25: quorumglass.v1.Rotate.key:type_name -> quorumglass.v1.EpochKey
-	28, // 26: quorumglass.v1.Outcome.final:type_name -> quorumglass.v1.Final
-	10, // 27: quorumglass.v1.Outcome.moves:type_name -> quorumglass.v1.Move
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	12, // 22: quorumglass.v1.Write.note_stored:type_name -> quorumglass.v1.NoteStored
+	13, // 23: quorumglass.v1.Write.unlock:type_name -> quorumglass.v1.Unlock
+	11, // 24: quorumglass.v1.Write.set_electorate:type_name -> quorumglass.v1.SetElectorate
+	28, // 25: quorumglass.v1.Register.key:type_name -> quorumglass.v1.EpochKey
+	28, // 26: quorumglass.v1.Rotate.key:type_name -> quorumglass.v1.EpochKey
+	29, // 27: quorumglass.v1.Outcome.final:type_name -> quorumglass.v1.Final
+	10, // 28: quorumglass.v1.Outcome.moves:type_name -> quorumglass.v1.Move
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_writes_proto_init() }
@@ -1953,6 +2048,7 @@ func file_quorumglass_v1_writes_proto_init() {
 		(*Write_Move)(nil),
 		(*Write_NoteStored)(nil),
 		(*Write_Unlock)(nil),
+		(*Write_SetElectorate)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1960,7 +2056,7 @@ func file_quorumglass_v1_writes_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_writes_proto_rawDesc), len(file_quorumglass_v1_writes_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

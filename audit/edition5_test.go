@@ -38,6 +38,7 @@ func TestEdition5(t *testing.T) {
 	polls := map[string]*rowPoll{}
 	withSiteOfEdition(t, genesis.FifthEdition, func(t *testing.T, s *rowSite) {
 		polls["extended"], polls["set-aside"], polls["capped"] = s.extendedPoll(), s.setAsidePoll(), s.cappedPoll()
+		polls["no turn left"] = s.ownPoll()
 		for _, p := range polls {
 			p.archive, _ = p.export(s.Client)
 		}

@@ -7,7 +7,7 @@ Several people build on edition 5 at once, so its number and its fields land bef
 `rules.LatestEdition` stays 4. That is what every node reports, so no network goes on to edition 5, and
 `genesis.NewEdition` stays 4, so no command founds one in it. A test founds one by setting the genesis's edition.
 To play an upgrade on processes, `trial.BuildNextEdition` builds the product with `LatestEdition` raised.
-**To turn it on,** raise both constants, and delete `latestBegun` and the draft's case in `State.Halted`.
+**To turn it on,** do what [is left](#what-is-left), raise both constants, and delete `latestBegun` and the draft's case in `State.Halted`.
 
 | Option | Verdict |
 |---|---|
@@ -31,7 +31,8 @@ Some rules hold only for polls requested under edition 5, so an auditor must be 
 | `Sealed.count_edition` | 3.1 knows it, but it comes too late for gateways and voters |
 | **`Event.job_edition`, beside the request in its leaf** | **Chosen.** Every proof of the poll has it, and 3.1 passes over what it does not know in an `Event` |
 
-Records carry it as `Job.edition`, but for an archive's `poll.json`.
+Records carry it as `Job.edition`, but for an archive's `poll.json`. Both audits of 3.1 passed three archives of edition 5: one that was extended, one that was closed early, and one
+whose cap kept a voter out, of which they warned. They refused one that was set aside, by the name of its field. Their live audits, and 3.1's nodes, have not met edition 5 yet.
 
 ## Rules that are built
 
@@ -41,3 +42,110 @@ Records carry it as `Job.edition`, but for an archive's `poll.json`.
 - **A poll can be set aside** while it is open and short of its minimum, if its request has `may_set_aside`. Such a poll could be neither closed nor cancelled, so two late votes could carry a motion that the meeting had left behind.
   It is sealed first, since only a seal proves to a voter that a ballot was not taken, and then fails as `Cancelled`. It is a choice of the request because 3.1's audits fault a poll that was cancelled after a ballot.
   Asking also that its earliest close has passed was rejected: that refusal would not last, and a poll with no ballots can be cancelled at any time too.
+- **Work, and served time:** [below](#dealings-and-shares-at-the-boxes).
+- **The seal's three rules:** [below](#the-seal).
+- **No poll is sold into a shard that is out,** and the charge doubles later with each shard: [below](#requests).
+
+## Dealings and shares at the boxes
+
+Every replica checks and keeps each poll's dealings and shares, about 3.5 MB, so more machines close no more polls. Such *work* is to travel as ballots do. A member sends its *piece* to one box, the
+*carrier*, which stores it at Q boxes and sends the ledger their words. [work.proto](../proto/quorumglass/v1/work.proto) has the calls, which nothing serves yet. The rules and package `authority` take the command.
+
+| Who carries work | Verdict, by reasoning |
+|---|---|
+| The member | Sound, but 20,000 polls would still make 120,000 calls to replicas, and home links would upload Q copies |
+| A gateway | One more copy, and a result would come to depend on gateways |
+| Each box tells the ledger by itself | The rules would hold rows that are pending. Two dealings of one member could each stay short of Q, and a dealing could count before its key part came |
+| **Any box, with one preferred** | **Chosen.** Nothing is pending, and no box has a duty that another must take over |
+
+| Signed | By | The chain `quorumglass/v3/…` absorbs |
+|---|---|---|
+| `work-store` | nobody: it is a digest | the shard, and each piece's `statement` |
+| `work-held` | a box | the network's id, the era, that digest, `time_ms`, and 1 if it is behind or else 0 |
+| `work-kept` | a replica | the network's id, the era, the blob's hash |
+| `beat-with-crowds` | a gateway that names a crowded shard | what `beat-with-service` does, with `shards_crowded` after `shards_out` |
+
+A piece's `statement` is the digest that replicas attest today. So a word is of no use in another era, or for another job of the same number, or for another key or total.
+
+These points were settled against the design's invariants and faults. The first three differ from it.
+
+- **The `Worked` leaf comes before the milestones** of its entry, where the design let it follow even `Final`. A box that read `Keyed` first would find dealings that no leaf names, and ask the replicas for blobs that they never had.
+- **A shard served when its oldest word was given,** and not when the entry was applied. A word is good for 10 s and any command may be applied twice, so one replica could otherwise keep a dead shard alive for that long, and have its members named.
+- **The room that a poll books does not change,** though its dealings move. 3.1's audit of the log works out each keeper's part of a charge from that room.
+- **The rules compare a piece's statement, and not `authority`.** Its verdict is for a whole command, so one piece of a poll that had just ended would cost all the others.
+- **The words do not cover a `Publish`.** It comes while they are being gathered, and the ledger checks it against the shares anyway. Nor do they cover authors' signatures. A carrier that spoils one only loses its own command, which it could have dropped.
+- **The leaf says whether a piece is lasting,** so the replicas' index from hash to poll follows from the log alone. A hash's reference is to be skipped at the retention only if the index names that very poll, since anybody can attach the same bytes elsewhere.
+- **Boxes fetch pieces by `Fetch`.** A piece has a row with a voter number from 2³¹ up, so levelness, repair and handovers need no second call.
+- **The new calls are in new services,** since one more method of an old service must be given to every stand-in for it.
+- **Gaps in service are kept, and not each command.** The time of service is stored again only when it has moved by half a second, since work comes every 10 ms.
+
+## The seal
+
+All three hold for any poll that is open in edition 5. Neither audit changes: they cannot see beats, and already allow a seal from the close on, and a last moment up to G before the deadline.
+
+1. **A poll with no turn left is sealed at its close.** Before, a dead gateway cost it 27 s even if everybody had voted. Spare numbers count as turns, since their voters may be on their way.
+2. **A long dead gateway holds nothing.** That takes no live run from 30 s before the close, and a break that covers those 30 s from each listed gateway that has no trouble, of which there must be one.
+   Beats have those breaks already, so there is no new field. A run with 256 breaks is not believed, since it joins breaks and so may hide a time in which the URL worked. The result still warns.
+   On real nodes with one of two gateways dead, the seal came within a second of the close, where one whose gateway had just died waited 27 s.
+3. **G stops while over half of the listed gateways say that the shard is crowded,** for at most an hour or a quarter of the window, and never for a poll with gateways of its own. No gateway says so yet.
+
+One entry seals at most 2,000 polls before their last moment, those with the earliest first.
+
+## Requests
+
+**Capacity.** Each request scanned and sorted all unsealed polls on the thread that applies the log. Two trees now keep the booked rates by start and by end, and give the same answers in every edition.
+`BenchmarkCapacity` on one core of a busy machine, three runs each, alternately:
+
+| Open polls | Scanning | Trees |
+|--:|--:|--:|
+| 3,000 | 1.6 to 1.8 ms | 1.1 to 1.3 µs |
+| 20,000 | 20 to 22 ms | 1.1 to 1.5 µs |
+
+A sorted list with running sums would be shorter, but is still linear when closes differ. A tree over all milliseconds, kept in a map, would take some 80 MB. Neither was built.
+
+**A shard that is out** got three of six new polls, which were charged and took no vote. The rules now pass over one that every live gateway names in `shards_out`, and refuse unpaid if that leaves none.
+That needs no new field, but gateways name only shards with a closed poll so far. A mark for "I have looked at every shard" was rejected: beside gateways of 3.1, one liar could then stop all sales.
+
+**The price.** The charge doubled with every 500 open polls, and so forty times for 20,000. It now goes by the open polls for each open shard. The last of 20,000 then costs four times the first on 16 shards,
+and 32 times on eight, where `doubling-polls` must be 626 or more to keep it under ten. A new setting was rejected, since 3.1 refuses a genesis that has one. Shards that are out still count, or a quote would change with each fault.
+
+**Draws that wait.** Of 450 polls requested at once, 300 were charged and failed after the genesis's two minutes.
+
+| Option | Verdict |
+|---|---|
+| Let every draw wait until near the close | Both audits of 3.1 fault a draw that came after the genesis's window |
+| Amend that window | They read it from the genesis alone |
+| **`draw_window_ms` in the request** | **Chosen.** While the line is long, replicas refuse unpaid a request that lacks it, and a new client asks again with it. So only polls that would have failed are closed to 3.1's audits |
+
+## Polls that 3.1 must not misread
+
+A contest admits only some groups, and a motion may need a majority of those present. 3.1's audits and its JavaScript refuse a request with a field that they do not know. **Its Go client does not:**
+it keeps the field, the digest holds, and it would print a contest's turnout of the whole roll, or carry a motion that fell.
+
+| Option | Verdict |
+|---|---|
+| Set the roll's `vacant`, so that 3.1's turnout comes out right | It does nothing for a motion, and the contest still passes for an ordinary poll |
+| Put the counts in a new field of `Final` | 3.1 would accuse an honest committee of a wrong result |
+| A new milestone | Members on 3.1 could not read the poll's end, and would keep its secret |
+| **Such a request has `version` 4** | **Chosen.** Every tool of 3.1 then says that it knows only up to 3. Its cryptography is version 3's |
+
+Operators on 3.1 cannot serve such a poll either. So a heartbeat that changes `Operator.edition` is to be logged, and one without it counts as away in that poll's registry.
+The rule for those who are away then bounds what that hands to a faction, and refuses the request if too few could work.
+
+**`Electorate`** lists the groups that a pass must be in, which its row's cell shows to the ledger and to both audits. Its size is in the request, which the registrar signs. `max_voters` is that size and some spare, so booking and price follow.
+A later size is a write of its own, `SetElectorate`. In `ChangeRoll` it would have made 3.1 fault the ordinary polls of the same roll. `unless_voted_in` already keeps a member who has voted from being moved.
+
+**`Question.base`** has the weight that a majority is of, and whether that is of those present or of the roll. It is not in `Majority`, whose absence means "over half".
+If the counted ballots weigh more, as when members come late, their weight is used, so that a low figure cannot carry a motion.
+
+Texts in several languages, paper ballots and pictures have no format yet.
+
+## What is left
+
+The rules refuse `draw_window_ms`, `electorate`, `base`, `SetElectorate` and version 4. Nothing sets `Operator.edition`, a box's `full` or the status's `fifth_edition_leaf`, or reads `GetBlobs`' poll number. Before the edition is turned on:
+
+- Serve work.proto, and teach the replicas the index of work at boxes. Until then the retention would release blobs that were never kept.
+- Refuse attested dealings and shares as `Unavailable`, and delete the allowance in `State.unworked` for a shard that has never carried work.
+- Have gateways name every shard that is out, and those that are crowded. They must send `shards_crowded` only once the edition has begun.
+- Have the leader send an entry at once while cleared polls are left over from the 2,000.
+- In the lab's checker, drop D from `sealDue` for the seal's first two rules, allow for the third in `sealsBy`, and accept a `Trouble` with no gateway.

@@ -12,7 +12,10 @@ import (
 )
 
 // nodesOnly has the services that no gateway passes on to the public.
-var nodesOnly = []string{"quorumglass/v1/intake.proto", "quorumglass/v1/handin.proto", "quorumglass/v1/handover.proto"}
+var nodesOnly = []string{
+	"quorumglass/v1/intake.proto", "quorumglass/v1/handin.proto", "quorumglass/v1/handover.proto",
+	"quorumglass/v1/witness.proto", "quorumglass/v1/work.proto",
+}
 
 // betweenNodes are the calls that only gateways and operators have a use for.
 var betweenNodes = []string{"AwaitNeed"}

@@ -126,7 +126,7 @@ func schema() string {
 // fieldsOf gives them by rising number, with a oneof's last, which is the order in which the module encodes them.
 func fieldsOf(message protoreflect.MessageDescriptor, names string) (fields []protoreflect.FieldDescriptor) {
 	for i := range message.Fields().Len() {
-		if field := message.Fields().Get(i); names == whole || slices.Contains(strings.Fields(names), field.JSONName()) {
+		if field := message.Fields().Get(i); isWanted(field, names) {
 			fields = append(fields, field)
 		}
 	}
@@ -138,6 +138,13 @@ func fieldsOf(message protoreflect.MessageDescriptor, names string) (fields []pr
 	}
 	slices.SortFunc(fields, func(a, b protoreflect.FieldDescriptor) int { return rank(a) - rank(b) })
 	return fields
+}
+
+// unbuilt are the fields that no edition takes yet. Without them the module refuses a request that has one, by its digest.
+var unbuilt = []protoreflect.Name{"draw_window_ms", "electorate", "base"}
+
+func isWanted(field protoreflect.FieldDescriptor, names string) bool {
+	return (names == whole && !slices.Contains(unbuilt, field.Name())) || slices.Contains(strings.Fields(names), field.JSONName())
 }
 
 func describe(field protoreflect.FieldDescriptor) string {

@@ -11,10 +11,9 @@ import (
 )
 
 const (
-	attachmentLabel = "quorumglass/v2/attachment"
-	silenceLabel    = "quorumglass/v2/silence"
-	spellLabel      = "quorumglass/v2/swamped"
-	editionLabel    = "quorumglass/v2/edition"
+	silenceLabel = "quorumglass/v2/silence"
+	spellLabel   = "quorumglass/v2/swamped"
+	editionLabel = "quorumglass/v2/edition"
 )
 
 // A Statement is what a replica signs to attest something: a label, a newline and a digest.
@@ -29,37 +28,12 @@ func statementOf(label string, chain transcript.Chain) Statement {
 // Statement returns what a replica says of a write's attachment: "I hold it, it
 // verifies for this job, and this is what the state takes from it". For an epoch
 // key the job is nil.
-//
-// The write's id covers the attachment's hash, and with it an anchor's commitment,
-// and a share's value and anchor. The rest keeps an attestation from being carried
-// to another history, in which a job of the same number is another job.
 func (c *Checker) Statement(w *rulespb.Write, job *api.Job) (Statement, error) {
-	isShare := w.Write.GetGiveShare() != nil
-	needsKey := isShare || w.Write.GetSetAnchor() != nil
-	switch {
-	case job != nil && job.Drawn == nil:
-		return nil, api.Refuse(api.Reason_REASON_TOO_EARLY, "job %d has no committee yet", job.Id)
-	case needsKey && job.GetKeyed() == nil:
-		return nil, api.Refuse(api.Reason_REASON_TOO_EARLY, "job %d has no key yet", job.GetId())
-	case isShare && job.GetClosed() == nil:
-		return nil, api.Refuse(api.Reason_REASON_TOO_EARLY, "job %d has no total yet", job.GetId())
+	digest, err := records.AttachmentDigest(c.scope.Era, w, job)
+	if err != nil {
+		return nil, err
 	}
-	chain := transcript.New(attachmentLabel)
-	for _, field := range [][]byte{c.scope.Era[:], w.Id, w.KeyPart, w.SlicesHash, job.GetDrawn().GetJobDigest()} {
-		chain.Absorb(field)
-	}
-	if needsKey {
-		// The key's digest does not fix the slices: two dealings can have one key part.
-		chain.Absorb(job.Keyed.KeyDigest)
-		for _, dealing := range job.Keyed.Dealings {
-			chain.Absorb(dealing.Hash)
-		}
-	}
-	if isShare {
-		decryption := records.Decryption(job)
-		chain.Absorb(decryption[:])
-	}
-	return statementOf(attachmentLabel, chain), nil
+	return append([]byte(records.AttachmentLabel+"\n"), digest[:]...), nil
 }
 
 // SilenceStatement returns what a replica says of operators that it has not heard.

@@ -43,6 +43,8 @@ func (c *Checker) demandsOf(command *rulespb.Command, jobs Jobs) ([]demand, erro
 		return c.demandsOfBeats(kind.Beats)
 	case *rulespb.Command_Total:
 		return c.demandsOfTotal(kind.Total, jobs)
+	case *rulespb.Command_Work:
+		return c.demandsOfWork(kind.Work, jobs)
 	case *rulespb.Command_Charter:
 		return c.demandsOfCharter(kind.Charter)
 	case *rulespb.Command_Draw:

@@ -87,12 +87,19 @@ func (s Scope) Beat(beat *api.Beat) []byte {
 	if beat.GetService() != nil {
 		label = "beat-with-service"
 	}
+	crowded := beat.GetService().GetShardsCrowded()
+	if len(crowded) > 0 {
+		label = "beat-with-crowds"
+	}
 	chain := begin(label, s.Network[:]).numbers(beat.GetRun(), uint64(beat.GetTimeMs()), beat.GetLogRead(), uint64(len(beat.GetPolls())))
 	for _, poll := range beat.GetPolls() {
 		chain.numbers(poll.GetJob(), uint64(poll.GetAwaited()), uint64(poll.GetGivenUp()))
 	}
 	if service := beat.GetService(); service != nil {
 		chain.service(service)
+	}
+	if len(crowded) > 0 {
+		chain.shards(crowded)
 	}
 	return chain.fields(beat.GetUnreachable()...).message()
 }
@@ -106,8 +113,12 @@ func (s *statement) service(service *api.Service) {
 	for _, miss := range service.Misses {
 		s.numbers(miss.GetNumber(), uint64(miss.GetFromMs()), uint64(miss.GetUntilMs()))
 	}
-	s.numbers(uint64(len(service.ShardsOut)))
-	for _, shard := range service.ShardsOut {
+	s.shards(service.ShardsOut)
+}
+
+func (s *statement) shards(shards []uint32) {
+	s.numbers(uint64(len(shards)))
+	for _, shard := range shards {
 		s.numbers(uint64(shard))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"math"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -53,6 +54,8 @@ func cryptoSpecV3(profile bfv.Profile, id uint64, spec *api.JobSpec) (*bfv.Spec,
 
 func checkLimitsV3(spec *api.JobSpec) error {
 	switch earliest, latest := spec.CloseRange(); {
+	case spec.DrawWindowMs != 0 || spec.Electorate != nil || slices.ContainsFunc(spec.Questions, func(q *api.Question) bool { return q.GetBase() != nil }):
+		return invalid("this build takes no poll with a draw window, an electorate or a base for its majority")
 	case len(spec.Groups) > 0:
 		return invalid("a poll of version 3 has breakdowns in place of groups")
 	case spec.Roll != 0 && (spec.RollSize != 0 || spec.RollBeginsEmpty || len(spec.ListDigest) > 0):

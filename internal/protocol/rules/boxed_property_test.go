@@ -160,13 +160,13 @@ func (p *boxedPlayer) messageFor(j *api.Job) *rulespb.Command {
 	case stage == api.Stage_STAGE_DRAWING:
 		return draw(j.Id)
 	case stage == api.Stage_STAGE_KEYGEN:
-		return p.deal(member, j.Id, 0)
+		return p.perhapsCarried(p.deal(member, j.Id, 0))
 	case stage == api.Stage_STAGE_PUBLISHING:
-		return p.publish("bob", j.Id, p.votes(j.Id))
+		return p.perhapsCarried(p.publish("bob", j.Id, p.votes(j.Id)))
 	case kind == 0 || (stage == api.Stage_STAGE_VOTING && j.Sealed != nil && kind < 10):
 		return p.total(j.Id, int(p.below(2)))
 	case stage == api.Stage_STAGE_DECRYPTING:
-		return p.share(member, j.Id, 0)
+		return p.perhapsCarried(p.share(member, j.Id, 0))
 	case kind < 3:
 		return p.move(j.Id, uint32(len(j.Moves))+1-p.rarely(2), time.Duration(p.below(12))*time.Second)
 	case kind < 5:
@@ -184,6 +184,16 @@ func (p *boxedPlayer) messageFor(j *api.Job) *rulespb.Command {
 	}
 	command := p.bundle(p.gateway(), rows...)
 	command.GetBundle().LogRead -= uint64(p.rarely(5))
+	return command
+}
+
+// perhapsCarried mostly sends a write by way of the boxes, once the rules take that.
+func (p *boxedPlayer) perhapsCarried(write *rulespb.Command) *rulespb.Command {
+	if p.state.Stats().Edition < rules.FifthEdition || p.below(4) == 0 {
+		return write
+	}
+	command := p.work(write)
+	command.GetWork().Work.Words[0].Behind = p.below(8) == 0
 	return command
 }
 

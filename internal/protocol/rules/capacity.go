@@ -8,6 +8,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/sums"
 )
 
 // A rush is the worst that a poll's close can bring: all its voters, who must be
@@ -25,15 +26,47 @@ func rushOf(spec *api.JobSpec, closes int64) rush {
 // at returns the same rush with another close.
 func (r rush) at(closes int64) rush { return rush{closes, closes + r.until - r.from, r.rate} }
 
-// beside returns the rate of a rush together with those that it overlaps.
-func (r rush) beside(others []rush) uint64 {
-	rate := r.rate
-	for _, other := range others {
-		if other.from <= r.until && other.until >= r.from {
-			rate += other.rate
-		}
+func (r rush) overlaps(other rush) bool { return other.from <= r.until && other.until >= r.from }
+
+// rushes are those of some unsealed jobs.
+type rushes struct {
+	byStart, byEnd sums.Tree
+	// except is among them, and does not count.
+	except rush
+}
+
+func (all *rushes) add(r rush) {
+	all.byStart.Add(r.from, r.rate)
+	all.byEnd.Add(r.until, r.rate)
+}
+
+func (all *rushes) remove(r rush) {
+	all.byStart.Subtract(r.from, r.rate)
+	all.byEnd.Subtract(r.until, r.rate)
+}
+
+// beside returns the rate of a rush together with those that it overlaps: all that begin by its end, less those that end before it.
+func (r rush) beside(others rushes) uint64 {
+	rate := r.rate + others.byStart.Below(r.until+1) - others.byEnd.Below(r.from)
+	if r.overlaps(others.except) {
+		rate -= others.except.rate
 	}
 	return rate
+}
+
+// bookRush counts an open job's rush until its seal, and unbookRush undoes that.
+func (s *State) bookRush(j *openJob) {
+	if j.record.Sealed == nil {
+		j.rush = rushOf(j.record.Spec(), j.record.ClosesMs())
+		s.allRushes.add(j.rush)
+		s.shardRushes[j.record.Requested.Shard].add(j.rush)
+	}
+}
+
+func (s *State) unbookRush(j *openJob) {
+	s.allRushes.remove(j.rush)
+	s.shardRushes[j.record.Requested.Shard].remove(j.rush)
+	j.rush = rush{}
 }
 
 // checkCapacity refuses a rush that does not fit beside those of the open jobs, but for one that is moving.
@@ -52,10 +85,10 @@ func (s *State) checkCapacity(wanted rush, moving *openJob) error {
 		return api.Refuse(full, "a poll lies in one shard, whose capacity is %d ballots a second, so with this decryption window it can have at most %d voters",
 			ofShard, ofShard*uint64(wanted.until-wanted.from)/1000)
 	}
-	all, byShard := s.rushes(moving)
-	shards := s.openShards()
+	all, byShard, shards := s.allRushes, s.shardRushes, s.shardsForSale()
 	if moving != nil {
-		shards = []uint32{moving.record.Requested.Shard}
+		shard := moving.record.Requested.Shard
+		all.except, byShard[shard].except, shards = moving.rush, moving.rush, []uint32{shard}
 	}
 	// Each bound may put the close off to where the other is passed.
 	fits := wanted
@@ -78,18 +111,6 @@ func (s *State) checkCapacity(wanted rush, moving *openJob) error {
 	return nil
 }
 
-// rushes returns those of the unsealed jobs, but for one.
-func (s *State) rushes(except *openJob) (all []rush, byShard map[uint32][]rush) {
-	byShard = map[uint32][]rush{}
-	for _, j := range s.agenda {
-		if j.record.Sealed == nil && j != except {
-			r, shard := rushOf(j.record.Spec(), j.record.ClosesMs()), j.record.Requested.Shard
-			all, byShard[shard] = append(all, r), append(byShard[shard], r)
-		}
-	}
-	return all, byShard
-}
-
 func (s *State) openShards() (open []uint32) {
 	for number, shard := range s.settings.AllShards() {
 		if !shard.Closed {
@@ -97,6 +118,15 @@ func (s *State) openShards() (open []uint32) {
 		}
 	}
 	return open
+}
+
+// shardsForSale returns the open shards, but from edition 5 for those that the gateways find to be out.
+func (s *State) shardsForSale() []uint32 {
+	isLive := func(g genesis.Gateway) bool { return slices.ContainsFunc(s.runs.of(g.Key), s.isLive) }
+	if s.edition < FifthEdition || !slices.ContainsFunc(s.settings.Gateways, isLive) {
+		return s.openShards()
+	}
+	return slices.DeleteFunc(s.openShards(), func(shard uint32) bool { return goesOn(s.outagesOfShard(shard)) })
 }
 
 // shardCapacity is how much of the network's one shard may be booked for: its even part, or what one has been shown to serve.
@@ -110,10 +140,9 @@ func (s *State) shardCapacity() uint64 {
 
 // leastBooked returns the shard whose open polls can bring the fewest ballots, or the first such, of those that have room for a rush.
 func (s *State) leastBooked(wanted rush) uint32 {
-	shards := s.openShards()
+	shards := s.shardsForSale()
 	if ofShard := s.shardCapacity(); ofShard < s.settings.Capacity {
-		_, byShard := s.rushes(nil)
-		lacksRoom := func(shard uint32) bool { return wanted.beside(byShard[shard]) > 1000*ofShard }
+		lacksRoom := func(shard uint32) bool { return wanted.beside(s.shardRushes[shard]) > 1000*ofShard }
 		if roomy := slices.DeleteFunc(slices.Clone(shards), lacksRoom); len(roomy) > 0 {
 			shards = roomy
 		}
@@ -123,19 +152,10 @@ func (s *State) leastBooked(wanted rush) uint32 {
 
 // firstFit returns the first close, from the wanted one on, at which a rush and all
 // that it would overlap stay within a capacity. By itself it must.
-func firstFit(wanted rush, others []rush, capacity uint64) int64 {
-	byStart := slices.SortedFunc(slices.Values(others), func(a, b rush) int { return cmp.Compare(a.from, b.from) })
-	byEnd := slices.SortedFunc(slices.Values(others), func(a, b rush) int { return cmp.Compare(a.until, b.until) })
-	rate := wanted.rate
-	for closes := wanted.from; ; closes = byEnd[0].until + 1 {
-		for len(byStart) > 0 && byStart[0].from <= closes+wanted.until-wanted.from {
-			rate, byStart = rate+byStart[0].rate, byStart[1:]
-		}
-		for len(byEnd) > 0 && byEnd[0].until < closes {
-			rate, byEnd = rate-byEnd[0].rate, byEnd[1:]
-		}
-		if rate <= capacity {
-			return closes
-		}
+func firstFit(wanted rush, others rushes, capacity uint64) int64 {
+	for wanted.beside(others) > capacity {
+		end, _ := others.byEnd.FirstFrom(wanted.from) // there is one, since something overlaps it
+		wanted = wanted.at(end + 1)
 	}
+	return wanted.from
 }

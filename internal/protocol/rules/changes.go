@@ -31,6 +31,7 @@ type Changes struct {
 	// Keep has the hash of an epoch key, dealing, anchor or share proof for each new
 	// reference to it, and Release for each that has ended; apply Keep first.
 	// A job's references outlive it: when its retention ends, release [Blobs].
+	// A piece that a Worked leaf names has none, unless it is lasting.
 	Keep, Release [][32]byte
 }
 
@@ -176,6 +177,7 @@ func (s *State) counters() *rulespb.Counters {
 	counters := &rulespb.Counters{Jobs: s.jobCount, Leaves: s.leafCount, Burnt: s.burnt, Bookings: s.bookings, Edition: s.edition}
 	counters.SecondEditionMs, counters.Bundles = s.secondEditionMs, s.trailingBundles
 	counters.JobsBeforeFourth, counters.FourthEditionMs = s.jobsBeforeFourth, s.fourthEditionMs
+	counters.FifthEditionLeaf = s.fifthEditionLeaf
 	for _, j := range slices.SortedFunc(maps.Values(s.losing), byDeadline) {
 		if j.lostMs != 0 {
 			counters.Losses = append(counters.Losses, &rulespb.Counters_Loss{Job: j.record.Id, Ms: j.lostMs})

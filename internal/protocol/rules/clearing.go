@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
@@ -82,8 +83,11 @@ func (s *State) lastMoment(j *openJob) int64 {
 
 // awaitsNobody reports whether a closed job may be sealed before its last moment.
 func (s *State) awaitsNobody(j *openJob) bool {
+	if s.edition >= FifthEdition && j.hasNoTurnLeft() {
+		return true
+	}
 	posts := s.postsOf(j)
-	if slices.ContainsFunc(posts, func(p post) bool { return s.holdsSeal(p, j) }) {
+	if slices.ContainsFunc(posts, func(p post) bool { return s.holdsSeal(p, j) && !s.isLongDead(p, posts, j) }) {
 		return false
 	}
 	if len(posts) > 0 && !slices.ContainsFunc(posts, func(p post) bool { return p.droppedMs != 0 || p.owedMs != j.serviceOwedMs() || !s.ranThroughout(p) }) {
@@ -128,4 +132,37 @@ func (s *State) holdsSeal(p post, j *openJob) bool {
 		anyLive = anyLive || live
 	}
 	return !anyLive && !p.gone && p.owedMs <= closes && s.servedSince(closes) < doubt
+}
+
+// isLongDead reports whether, from edition 5, a gateway can have no voter of a job: it had no live run in the last V
+// before the close, nor since, and every listed gateway that has no trouble found its URL dead throughout.
+func (s *State) isLongDead(p post, posts []post, j *openJob) bool {
+	from := j.record.ClosesMs() - intake.V.Milliseconds()
+	ranSince := func(run *rulespb.Runs_Run) bool { return s.lapseOf(run) > from }
+	if s.edition < FifthEdition || slices.ContainsFunc(p.runs, ranSince) {
+		return false
+	}
+	witnessed := false
+	for _, witness := range posts {
+		if !s.isNetworkGateway(witness.key) || len(witness.runs) == 0 || witness.missed(j) || !isNoTrouble(s.ownTrouble(witness, j)) {
+			continue
+		}
+		if !witness.foundDead(p.key, from, j.record.ClosesMs()) {
+			return false
+		}
+		witnessed = true
+	}
+	return witnessed
+}
+
+// foundDead reports whether every knock of a gateway's at another's URL failed, between two times.
+func (p post) foundDead(gateway []byte, from, until int64) bool {
+	covers := func(b *api.Service_Break) bool {
+		return bytes.Equal(b.Gateway, gateway) && b.FromMs <= from && b.UntilMs >= until
+	}
+	return slices.ContainsFunc(p.runs, func(run *rulespb.Runs_Run) bool {
+		breaks := run.Beat.Service.GetBreaks()
+		// A run whose list is full may have joined two breaks, between which the URL worked.
+		return len(breaks) < intake.MaxBreaks && slices.ContainsFunc(breaks, covers)
+	})
 }

@@ -27,7 +27,7 @@ func describe(result rules.Result) string {
 	}
 	for i, verdict := range result.Verdicts {
 		if verdict != api.Reason_REASON_UNSPECIFIED {
-			lines = append(lines, fmt.Sprintf("row %d: %s", i+1, verdict.Name()))
+			lines = append(lines, fmt.Sprintf("number %d: %s", i+1, verdict.Name()))
 		}
 	}
 	outcome := result.Outcome
@@ -92,6 +92,12 @@ func describeEvent(event *api.Event) string {
 		return fmt.Sprintf("batch %d: serials %v", kind.Batch.Number, serials)
 	case *api.Event_Bundled:
 		return fmt.Sprintf("rows taken: %d", kind.Bundled.Rows)
+	case *api.Event_Worked:
+		var pieces []string
+		for _, piece := range kind.Worked.Pieces {
+			pieces = append(pieces, fmt.Sprintf("job %d's %s of member %d", piece.Job, strings.ToLower(api.ShortName(piece.Kind.String())), piece.Member))
+		}
+		return "boxes hold " + strings.Join(pieces, ", ")
 	case *api.Event_Refused:
 		return fmt.Sprintf("rows refused for good: %d", len(kind.Refused.Revoked)+len(kind.Refused.OverWeight))
 	case *api.Event_Moved:

@@ -1,10 +1,12 @@
 package rules_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
@@ -100,5 +102,84 @@ func TestASealOfEdition5CountsWhomTheCapKeptOut(t *testing.T) {
 	w.passTo(id, time.Second, "a", "b")
 	if job := w.decrypt(id); len(job.Sealed.Troubles) != 1 || job.Sealed.Troubles[0].GivenUp != 1 || job.Sealed.Troubles[0].Gateway != nil || job.OverWeight != 0 {
 		t.Errorf("the seal has %v, and the record still counts %d", job.Sealed.Troubles, job.OverWeight)
+	}
+}
+
+// No edition takes a field whose rules are not built.
+func TestUnbuiltFieldsAreRefused(t *testing.T) {
+	for edition, want := range map[uint32]string{rules.ThirdEdition: "Malformed", rules.FourthEdition: "Malformed", rules.FifthEdition: "InvalidJob"} {
+		w := worldOfEdition(t, edition)
+		for _, add := range []func(*api.JobSpec){
+			func(spec *api.JobSpec) { spec.DrawWindowMs = time.Hour.Milliseconds() },
+			func(spec *api.JobSpec) { spec.Electorate = new(api.Electorate) },
+			func(spec *api.JobSpec) { spec.Questions[0].Base = new(api.Question_Base) },
+		} {
+			for _, version := range []uint32{0, records.Version, records.Version + 1} {
+				spec := w.specV3()
+				spec.Version = version
+				add(spec)
+				w.expectRefusal(w.request("alice", spec), want)
+			}
+		}
+		set := &api.SetElectorate{Job: w.keyed(w.specV3()), Registrar: keyOf("registrar"), Size: 1}
+		w.expectRefusal(w.write(keyOf("registrar"), &api.Write{Action: &api.Write_SetElectorate{SetElectorate: set}}), "Malformed")
+	}
+}
+
+func TestOneEntrySealsAtMostTwoThousandPolls(t *testing.T) {
+	g := boxedGenesis()
+	g.Edition, g.Accounts[0].Balance = rules.FifthEdition, 1<<40
+	w := boxedWorld(t, g)
+	state := w.state // the world's checks would take minutes
+	apply := func(command *rulespb.Command) (sealed int) {
+		for _, event := range state.Apply(rules.Entry{Time: w.now, Command: command}).Events {
+			if event.GetSealed() != nil {
+				sealed++
+			}
+		}
+		return sealed
+	}
+	spec := w.specV3()
+	for id := uint64(1); id <= 2001; id++ {
+		apply(w.request("alice", spec))
+		apply(draw(id))
+		for _, member := range state.Job(id).Drawn.Committee[:2] {
+			apply(w.deal(member.Operator, id, 0))
+		}
+	}
+	for ; w.now.UnixMilli() < spec.ClosesMs; w.now = w.now.Add(time.Second) {
+		apply(w.beat("a", 1))
+		apply(w.beat("b", 1))
+	}
+	if got := []int{apply(w.beat("a", 1)), apply(w.beat("b", 1)), apply(nil)}; !slices.Equal(got, []int{0, 2000, 1}) {
+		t.Errorf("the entries sealed %v", got)
+	}
+}
+
+func TestACrowdStopsGOnlyOnTheWordOfMostGateways(t *testing.T) {
+	for name, c := range map[string]struct {
+		crowded     []string
+		ownGateways uint64
+		want        time.Duration
+	}{
+		"both say so":            {[]string{"a", "b"}, 0, 5*time.Minute + 4*time.Minute},
+		"one says so":            {[]string{"a"}, 0, 5 * time.Minute},
+		"it has its own gateway": {[]string{"a", "b"}, 1, 5 * time.Minute},
+	} {
+		g := boxedGenesis()
+		g.Edition = rules.FifthEdition
+		w := &closing{world: boxedWorld(t, g), says: map[string]*api.Beat{}}
+		w.start("a", "b")
+		spec := withGateways(w.specV3(), c.ownGateways)
+		spec.ClosesMs, spec.DecryptWindowMs = w.now.Add(10*time.Second).UnixMilli(), (16 * time.Minute).Milliseconds()
+		w.keyed(spec)
+		w.awaits("a", 1)
+		for _, gateway := range c.crowded {
+			w.says[gateway].Service.ShardsCrowded = []uint32{0}
+		}
+		w.until(c.want.Seconds(), "a", "b")
+		if sealed := w.disk.job(1).Sealed; !sealed.GetCutShort() || sealed.TimeMs != w.at(c.want.Seconds()) || records.LoggedLastMoment(w.disk.job(1)) != sealed.TimeMs {
+			t.Errorf("%s: the seal is %v", name, sealed)
+		}
 	}
 }

@@ -264,5 +264,12 @@ func (w *world) checkOperators(saved rules.Saved) {
 			blobs[[32]byte(op.Key.Hash)]++
 		}
 	}
+	for _, event := range w.log {
+		for _, piece := range event.GetWorked().GetPieces() {
+			if !piece.Lasting {
+				delete(blobs, [32]byte(piece.Hash))
+			}
+		}
+	}
 	w.require(maps.Equal(blobs, w.disk.blobs), "the references to blobs are out of balance")
 }

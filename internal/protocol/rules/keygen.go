@@ -74,7 +74,7 @@ func (s *State) addDealing(j *openJob, dealing *api.Dealing, w *rulespb.Write) e
 	record.Dealings, record.Signed = append(record.Dealings, dealing), append(record.Signed, signedPart(w))
 	s.changed.markJob(j, parts{key: true})
 	s.noteWork(record, dealing.Member)
-	s.changed.keep = append(s.changed.keep, hash(dealing.Hash))
+	s.keepWork(dealing.Hash)
 	if len(record.Dealings) < j.params.Threshold {
 		return nil
 	}

@@ -343,6 +343,7 @@ func fuzzAtASeal(f *testing.F, edition uint32) {
 	for _, command := range []*rulespb.Command{
 		beat, w.bundle("a", rowOf(1, 2, 0), rowOf(2, 0, 0)), w.total(1, 0), w.move(2, 1, time.Minute), jam(1, 2), w.amend(1, genesis.Nominal()),
 		w.changeRoll("alice", &api.ChangeRoll{Roll: 2, Size: 5}), w.request("alice", w.specV3()),
+		w.work(w.deal(w.member(2, 3), 2, 0), w.share(w.member(1, 1), 1, 0), w.publish("bob", 1, nil)),
 	} {
 		f.Add([]byte(marshal(command)))
 	}

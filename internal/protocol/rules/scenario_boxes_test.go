@@ -27,6 +27,8 @@ func (s *scenario) boxedCommand(id uint64) *rulespb.Command {
 			rows = append(rows, row)
 		}
 		return s.bundle(s.text("by", "a"), rows...)
+	case "work":
+		return s.askedWork(id)
 	case "total":
 		return s.total(id, int(s.number("version", 1)))
 	case "move":
@@ -42,6 +44,25 @@ func (s *scenario) boxedCommand(id uint64) *rulespb.Command {
 	return nil
 }
 
+// askedWork has the dealings of the members in deal=, the shares of those in share=, and a result if it has counts=.
+// Its words are as old as age=.
+func (s *scenario) askedWork(id uint64) *rulespb.Command {
+	var writes []*rulespb.Command
+	for _, member := range s.numbers("deal") {
+		writes = append(writes, s.deal(s.member(id, member), id, int(s.number("version", 1))))
+	}
+	for _, member := range s.numbers("share") {
+		writes = append(writes, s.share(s.member(id, member), id, 1))
+	}
+	if s.directive.HasArg("counts") {
+		writes = append(writes, s.publish("op1", id, s.numbers("counts")))
+	}
+	command := s.work(writes...)
+	word := command.GetWork().Work.Words[0]
+	word.TimeMs, word.Behind = word.TimeMs-s.duration("age", 0).Milliseconds(), s.directive.HasArg("behind")
+	return command
+}
+
 func (s *scenario) addBoxedTerms(spec *api.JobSpec) {
 	spec.Version, spec.Changes, spec.MaySetAside = records.Version, uint32(s.number("changes", 0)), s.directive.HasArg("may-set-aside")
 	spec.Roll, spec.RollSize = s.number("roll", 0), uint32(s.number("roll-size", 0))
@@ -53,7 +74,7 @@ func (s *scenario) addBoxedTerms(spec *api.JobSpec) {
 }
 
 // serve has a tick each second until some time, and a beat from each gateway in by=, which is by default a and b.
-// It returns all the leaves that those make.
+// If it is "working", the first shard shows each second that it serves. It returns all the leaves that those make.
 func (s *scenario) serve(until time.Time) (all rules.Result) {
 	gateways := []string{"a", "b"}
 	if s.directive.Cmd == "serve" && s.directive.HasArg("by") {
@@ -61,6 +82,9 @@ func (s *scenario) serve(until time.Time) (all rules.Result) {
 	}
 	for {
 		all.Events = append(all.Events, s.apply(nil, 0).Events...)
+		if s.directive.HasArg("working") {
+			s.must(s.work())
+		}
 		for _, name := range gateways {
 			all.Events = append(all.Events, s.apply(s.servingBeat(name), 0).Events...)
 		}
@@ -72,7 +96,7 @@ func (s *scenario) serve(until time.Time) (all rules.Result) {
 }
 
 // servingBeat is of a run that began with its gateway's first. Those in awaiting= await a voter of job=.
-// The one in dead= fails every knock, and the shards in out= do not work.
+// The one in dead= fails every knock, the shards in out= do not work, and those in crowded= have no room.
 func (s *scenario) servingBeat(gateway string) *rulespb.Command {
 	command, now := s.beat(gateway, 1), s.now.UnixMilli()
 	beat := command.GetBeats().Beats[0]
@@ -86,7 +110,7 @@ func (s *scenario) servingBeat(gateway string) *rulespb.Command {
 		}
 		service.Breaks[len(service.Breaks)-1].UntilMs = now
 	}
-	service.UntilMs, service.ShardsOut = now, s.shards("out")
+	service.UntilMs, service.ShardsOut, service.ShardsCrowded = now, s.shards("out"), s.shards("crowded")
 	beat.Service = proto.CloneOf(service)
 	for _, name := range s.texts("awaiting") {
 		if name == gateway {

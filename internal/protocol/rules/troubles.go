@@ -21,9 +21,14 @@ func (j *openJob) serviceOwedMs() int64 {
 	return max(closes-intake.Lead.Milliseconds(), min(began, closes))
 }
 
+// hasNoTurnLeft reports whether a job can take no more rows, whoever comes.
+func (j *openJob) hasNoTurnLeft() bool {
+	return j.roll != nil && records.NoTurnLeft(j.record.Spec(), j.record.Roll.Size, &j.turns)
+}
+
 // unproved lists the gateways that are not shown to have served all of a job's timely voters.
 func (s *State) unproved(j *openJob) []*api.Trouble {
-	if j.roll != nil && records.NoTurnLeft(j.record.Spec(), j.record.Roll.Size, &j.turns) {
+	if j.hasNoTurnLeft() {
 		return nil
 	}
 	posts := s.postsOf(j)
@@ -40,9 +45,11 @@ func (s *State) unproved(j *openJob) []*api.Trouble {
 			troubles[i].Unreachable = true
 		}
 	}
-	return slices.DeleteFunc(troubles, func(t *api.Trouble) bool {
-		return !t.Absent && !t.Unreachable && t.GivenUp == 0 && t.Awaited == 0
-	})
+	return slices.DeleteFunc(troubles, isNoTrouble)
+}
+
+func isNoTrouble(t *api.Trouble) bool {
+	return !t.Absent && !t.Unreachable && t.GivenUp == 0 && t.Awaited == 0
 }
 
 // ownTrouble is what the log and a gateway's own beats say against it.

@@ -2,11 +2,12 @@ package rules
 
 // From edition 4 the rules keep one record of the time in which the network did not serve.
 // Outages and solitude stop every wait of a seal. A shard's outages put off only the last
-// moment of its polls, and jams bear only on blame.
+// moment of its polls, as from edition 5 its crowds do. Jams bear only on blame.
 
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
@@ -19,6 +20,8 @@ const (
 	maxShardSpans = 64
 	// stillOut ends the span of a shard that has not come back.
 	stillOut = math.MaxInt64
+	// mostCrowded bounds the time that a crowd adds to a job's wait for its voters.
+	mostCrowded = time.Hour
 )
 
 // editPast gives the state a new record, whose lists may be replaced until the entry ends.
@@ -55,11 +58,36 @@ func (s *State) adding(set spans.Set, from, until int64) spans.Set {
 	return set.With(from, until).Since(needed).AtMost(maxSpans)
 }
 
-func (s *State) outagesOfShard(shard uint32) spans.Set {
+// pastOfShard returns nil if nothing has befallen it.
+func (s *State) pastOfShard(shard uint32) *rulespb.Past_Shard {
 	if shards := s.past.GetShards(); int(shard) < len(shards) {
-		return shards[shard].Out
+		return shards[shard]
 	}
 	return nil
+}
+
+// editShard is [State.editPast] for one shard's part.
+func (s *State) editShard(shard uint32) *rulespb.Past_Shard {
+	shards, old := slices.Clone(s.past.GetShards()), s.pastOfShard(shard)
+	for len(shards) <= int(shard) {
+		shards = append(shards, new(rulespb.Past_Shard))
+	}
+	shards[shard] = &rulespb.Past_Shard{Out: old.GetOut(), Crowded: old.GetCrowded(), WorkedMs: old.GetWorkedMs(), Idle: old.GetIdle()}
+	s.editPast().Shards = shards
+	return shards[shard]
+}
+
+func (s *State) outagesOfShard(shard uint32) spans.Set { return s.pastOfShard(shard).GetOut() }
+
+// goesOn reports whether the last span of a shard's has yet to end.
+func goesOn(set spans.Set) bool { return len(set) > 0 && set[len(set)-1].UntilMs == stillOut }
+
+// toggled ends the span that goes on, or else begins one.
+func (s *State) toggled(set spans.Set) spans.Set {
+	if last := len(set) - 1; goesOn(set) {
+		return set[:last].With(set[last].FromMs, s.step.now)
+	}
+	return set.With(s.step.now, stillOut).Since(s.sealsLookBackTo()).AtMost(maxShardSpans)
 }
 
 // noteShards begins and ends the shards' outages. One lasts while some gateway of the settings
@@ -78,30 +106,40 @@ func (s *State) noteShards() {
 		}
 	}
 	for shard := range uint32(len(s.settings.AllShards())) {
-		out := s.outagesOfShard(shard)
-		last := len(out) - 1
-		switch was, is := last >= 0 && out[last].UntilMs == stillOut, reports[shard] == live && (live > 0 || s.roster.away == s.roster.count); {
-		case is && !was:
-			s.putOutagesOfShard(shard, out.With(s.step.now, stillOut).Since(s.sealsLookBackTo()).AtMost(maxShardSpans))
-		case was && !is:
-			s.putOutagesOfShard(shard, out[:last].With(out[last].FromMs, s.step.now))
+		if out := s.outagesOfShard(shard); goesOn(out) != (reports[shard] == live && (live > 0 || s.roster.away == s.roster.count)) {
+			s.editShard(shard).Out = s.toggled(out)
+		}
+		if crowded := s.pastOfShard(shard).GetCrowded(); s.edition >= FifthEdition && goesOn(crowded) != s.isCrowded(shard) {
+			s.editShard(shard).Crowded = s.toggled(crowded)
 		}
 	}
 }
 
-func (s *State) putOutagesOfShard(shard uint32, out spans.Set) {
-	shards := slices.Clone(s.past.GetShards())
-	for len(shards) <= int(shard) {
-		shards = append(shards, new(rulespb.Past_Shard))
+// isCrowded reports whether over half of the gateways in the settings have a live run that says so of a shard.
+func (s *State) isCrowded(shard uint32) bool {
+	saysSo := func(run *rulespb.Runs_Run) bool {
+		return slices.Contains(run.Beat.Service.GetShardsCrowded(), shard) && s.isLive(run)
 	}
-	shards[shard] = &rulespb.Past_Shard{Out: out}
-	s.editPast().Shards = shards
+	saying := 0
+	for _, gateway := range s.settings.Gateways {
+		if slices.ContainsFunc(s.runs.of(gateway.Key), saysSo) {
+			saying++
+		}
+	}
+	return 2*saying > len(s.settings.Gateways)
 }
 
 // unservedSinceClose returns for how long a closed job could take no row, for want of the ledger or of its shard.
+// Time in which its voters waited for room counts too, up to a limit. A job's own gateways could backdate tickets meanwhile, so with those it does not.
 func (s *State) unservedSinceClose(j *openJob) int64 {
-	closes := j.record.ClosesMs()
-	return s.unserved().Since(closes).Union(s.outagesOfShard(j.record.Requested.Shard).Since(closes)).Inside(closes, s.step.now)
+	spec, closes, shard := j.record.Spec(), j.record.ClosesMs(), s.pastOfShard(j.record.Requested.Shard)
+	unserved := s.unserved().Since(closes).Union(spans.Set(shard.GetOut()).Since(closes))
+	ms := unserved.Inside(closes, s.step.now)
+	if len(spec.Gateways) > 0 {
+		return ms
+	}
+	orCrowded := unserved.Union(spans.Set(shard.GetCrowded()).Since(closes)).Inside(closes, s.step.now)
+	return min(orCrowded, ms+min(mostCrowded.Milliseconds(), spec.DecryptWindowMs/4))
 }
 
 // lostOf returns how much of a job's present window its members could not use.
@@ -110,7 +148,7 @@ func (s *State) lostOf(j *openJob) int64 {
 		return j.lostMs
 	}
 	from, until := j.window()
-	lost := s.unserved().Since(from).Union(spans.Set(s.past.GetJams()).Since(from))
+	lost := s.unserved().Since(from).Union(spans.Set(s.past.GetJams()).Since(from)).Union(s.unworked(j))
 	if j.record.Closed == nil {
 		return j.lostMs + lost.Inside(from, until)
 	}

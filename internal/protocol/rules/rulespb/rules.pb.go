@@ -43,6 +43,7 @@ type Command struct {
 	//	*Command_Beats
 	//	*Command_Total
 	//	*Command_Charter
+	//	*Command_Work
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -193,6 +194,15 @@ func (x *Command) GetCharter() *Charter {
 	return nil
 }
 
+func (x *Command) GetWork() *Work {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Work); ok {
+			return x.Work
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -246,6 +256,10 @@ type Command_Charter struct {
 	Charter *Charter `protobuf:"bytes,103,opt,name=charter,proto3,oneof"`
 }
 
+type Command_Work struct {
+	Work *Work `protobuf:"bytes,300,opt,name=work,proto3,oneof"`
+}
+
 func (*Command_Write) isCommand_Kind() {}
 
 func (*Command_Batch) isCommand_Kind() {}
@@ -270,6 +284,72 @@ func (*Command_Total) isCommand_Kind() {}
 
 func (*Command_Charter) isCommand_Kind() {}
 
+func (*Command_Work) isCommand_Kind() {}
+
+// Work takes dealings and shares from a shard. Checked: the words of Q of its boxes, each write's
+// signature and network, and any attestations.
+type Work struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Work  *api.Work              `protobuf:"bytes,1,opt,name=work,proto3" json:"work,omitempty"`
+	// For a piece that must last, which is then the only one: k replicas' word that they hold its attachment.
+	Attestations []*Attestation `protobuf:"bytes,2,rep,name=attestations,proto3" json:"attestations,omitempty"`
+	// These are not sent. Each replica works them out from the pieces, and then the publishes.
+	Writes        []*Write `protobuf:"bytes,3,rep,name=writes,proto3" json:"writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Work) Reset() {
+	*x = Work{}
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Work) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Work) ProtoMessage() {}
+
+func (x *Work) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Work.ProtoReflect.Descriptor instead.
+func (*Work) Descriptor() ([]byte, []int) {
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Work) GetWork() *api.Work {
+	if x != nil {
+		return x.Work
+	}
+	return nil
+}
+
+func (x *Work) GetAttestations() []*Attestation {
+	if x != nil {
+		return x.Attestations
+	}
+	return nil
+}
+
+func (x *Work) GetWrites() []*Write {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
 // Beats has at most 64. Checked: each one's signature.
 type Beats struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -280,7 +360,7 @@ type Beats struct {
 
 func (x *Beats) Reset() {
 	*x = Beats{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[1]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +372,7 @@ func (x *Beats) String() string {
 func (*Beats) ProtoMessage() {}
 
 func (x *Beats) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[1]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +385,7 @@ func (x *Beats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beats.ProtoReflect.Descriptor instead.
 func (*Beats) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{1}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Beats) GetBeats() []*api.Beat {
@@ -331,7 +411,7 @@ type Total struct {
 
 func (x *Total) Reset() {
 	*x = Total{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[2]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -343,7 +423,7 @@ func (x *Total) String() string {
 func (*Total) ProtoMessage() {}
 
 func (x *Total) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[2]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,7 +436,7 @@ func (x *Total) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Total.ProtoReflect.Descriptor instead.
 func (*Total) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{2}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Total) GetSummed() *api.Summed {
@@ -401,7 +481,7 @@ type Charter struct {
 
 func (x *Charter) Reset() {
 	*x = Charter{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[3]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +493,7 @@ func (x *Charter) String() string {
 func (*Charter) ProtoMessage() {}
 
 func (x *Charter) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[3]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +506,7 @@ func (x *Charter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charter.ProtoReflect.Descriptor instead.
 func (*Charter) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{3}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Charter) GetEra() *api.Era {
@@ -469,7 +549,7 @@ type Runs struct {
 
 func (x *Runs) Reset() {
 	*x = Runs{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[4]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +561,7 @@ func (x *Runs) String() string {
 func (*Runs) ProtoMessage() {}
 
 func (x *Runs) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[4]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +574,7 @@ func (x *Runs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs.ProtoReflect.Descriptor instead.
 func (*Runs) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{4}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Runs) GetGateway() []byte {
@@ -548,7 +628,7 @@ type Past struct {
 
 func (x *Past) Reset() {
 	*x = Past{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[5]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +640,7 @@ func (x *Past) String() string {
 func (*Past) ProtoMessage() {}
 
 func (x *Past) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[5]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +653,7 @@ func (x *Past) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Past.ProtoReflect.Descriptor instead.
 func (*Past) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{5}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Past) GetUnserved() []*Span {
@@ -615,7 +695,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[6]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +707,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[6]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +720,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{6}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Span) GetFromMs() int64 {
@@ -678,7 +758,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[7]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +770,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[7]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +783,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{7}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Write) GetSigned() *api.SignedWrite {
@@ -767,7 +847,7 @@ type Attestation struct {
 
 func (x *Attestation) Reset() {
 	*x = Attestation{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[8]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +859,7 @@ func (x *Attestation) String() string {
 func (*Attestation) ProtoMessage() {}
 
 func (x *Attestation) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[8]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +872,7 @@ func (x *Attestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
 func (*Attestation) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{8}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Attestation) GetReplica() uint32 {
@@ -824,7 +904,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[9]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +916,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[9]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +929,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{9}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Batch) GetJob() uint64 {
@@ -891,7 +971,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[10]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +983,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[10]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +996,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{10}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Seal) GetJobs() []*Seal_Job {
@@ -940,7 +1020,7 @@ type Unreleased struct {
 
 func (x *Unreleased) Reset() {
 	*x = Unreleased{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[11]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1032,7 @@ func (x *Unreleased) String() string {
 func (*Unreleased) ProtoMessage() {}
 
 func (x *Unreleased) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[11]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1045,7 @@ func (x *Unreleased) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unreleased.ProtoReflect.Descriptor instead.
 func (*Unreleased) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{11}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Unreleased) GetJob() uint64 {
@@ -1000,7 +1080,7 @@ type Draw struct {
 
 func (x *Draw) Reset() {
 	*x = Draw{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[12]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1092,7 @@ func (x *Draw) String() string {
 func (*Draw) ProtoMessage() {}
 
 func (x *Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[12]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1105,7 @@ func (x *Draw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw.ProtoReflect.Descriptor instead.
 func (*Draw) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{12}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Draw) GetEntries() []*Draw_Entry {
@@ -1046,7 +1126,7 @@ type Away struct {
 
 func (x *Away) Reset() {
 	*x = Away{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1138,7 @@ func (x *Away) String() string {
 func (*Away) ProtoMessage() {}
 
 func (x *Away) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1151,7 @@ func (x *Away) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Away.ProtoReflect.Descriptor instead.
 func (*Away) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{13}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Away) GetSilences() []*Silence {
@@ -1094,7 +1174,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1186,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1199,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{14}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Silence) GetUntilMs() int64 {
@@ -1154,7 +1234,7 @@ type Unheard struct {
 
 func (x *Unheard) Reset() {
 	*x = Unheard{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1246,7 @@ func (x *Unheard) String() string {
 func (*Unheard) ProtoMessage() {}
 
 func (x *Unheard) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1259,7 @@ func (x *Unheard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unheard.ProtoReflect.Descriptor instead.
 func (*Unheard) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{15}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Unheard) GetSinceMs() int64 {
@@ -1200,7 +1280,7 @@ type Swamped struct {
 
 func (x *Swamped) Reset() {
 	*x = Swamped{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[16]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1292,7 @@ func (x *Swamped) String() string {
 func (*Swamped) ProtoMessage() {}
 
 func (x *Swamped) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[16]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1305,7 @@ func (x *Swamped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swamped.ProtoReflect.Descriptor instead.
 func (*Swamped) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{16}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Swamped) GetSpells() []*Spell {
@@ -1247,7 +1327,7 @@ type Spell struct {
 
 func (x *Spell) Reset() {
 	*x = Spell{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[17]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1339,7 @@ func (x *Spell) String() string {
 func (*Spell) ProtoMessage() {}
 
 func (x *Spell) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[17]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1352,7 @@ func (x *Spell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spell.ProtoReflect.Descriptor instead.
 func (*Spell) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{17}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Spell) GetSinceMs() int64 {
@@ -1307,7 +1387,7 @@ type Edition struct {
 
 func (x *Edition) Reset() {
 	*x = Edition{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[18]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1399,7 @@ func (x *Edition) String() string {
 func (*Edition) ProtoMessage() {}
 
 func (x *Edition) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[18]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1412,7 @@ func (x *Edition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edition.ProtoReflect.Descriptor instead.
 func (*Edition) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{18}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Edition) GetNumber() uint32 {
@@ -1363,7 +1443,7 @@ type Amended struct {
 
 func (x *Amended) Reset() {
 	*x = Amended{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[19]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1455,7 @@ func (x *Amended) String() string {
 func (*Amended) ProtoMessage() {}
 
 func (x *Amended) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[19]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1468,7 @@ func (x *Amended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amended.ProtoReflect.Descriptor instead.
 func (*Amended) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{19}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Amended) GetNumber() uint64 {
@@ -1444,13 +1524,15 @@ type Counters struct {
 	JobsBeforeFourth uint64 `protobuf:"varint,200,opt,name=jobs_before_fourth,json=jobsBeforeFourth,proto3" json:"jobs_before_fourth,omitempty"`
 	// When edition 4 began, unless the network did so in it.
 	FourthEditionMs int64 `protobuf:"varint,201,opt,name=fourth_edition_ms,json=fourthEditionMs,proto3" json:"fourth_edition_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The place in the log of edition 5's leaf, unless the network began in it.
+	FifthEditionLeaf uint64 `protobuf:"varint,300,opt,name=fifth_edition_leaf,json=fifthEditionLeaf,proto3" json:"fifth_edition_leaf,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[20]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1544,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[20]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1557,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{20}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Counters) GetJobs() uint64 {
@@ -1548,6 +1630,13 @@ func (x *Counters) GetFourthEditionMs() int64 {
 	return 0
 }
 
+func (x *Counters) GetFifthEditionLeaf() uint64 {
+	if x != nil {
+		return x.FifthEditionLeaf
+	}
+	return 0
+}
+
 // Answer is what a write was told, kept until the write expires.
 type Answer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1563,7 +1652,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[21]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1664,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[21]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1677,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{21}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Answer) GetId() []byte {
@@ -1636,7 +1725,7 @@ type Charter_Ready struct {
 
 func (x *Charter_Ready) Reset() {
 	*x = Charter_Ready{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[22]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1737,7 @@ func (x *Charter_Ready) String() string {
 func (*Charter_Ready) ProtoMessage() {}
 
 func (x *Charter_Ready) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[22]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1750,7 @@ func (x *Charter_Ready) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charter_Ready.ProtoReflect.Descriptor instead.
 func (*Charter_Ready) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{3, 0}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *Charter_Ready) GetTimeMs() int64 {
@@ -1692,7 +1781,7 @@ type Runs_Run struct {
 
 func (x *Runs_Run) Reset() {
 	*x = Runs_Run{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[23]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1793,7 @@ func (x *Runs_Run) String() string {
 func (*Runs_Run) ProtoMessage() {}
 
 func (x *Runs_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[23]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1806,7 @@ func (x *Runs_Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs_Run.ProtoReflect.Descriptor instead.
 func (*Runs_Run) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{4, 0}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *Runs_Run) GetBeat() *api.Beat {
@@ -1751,7 +1840,7 @@ type Runs_Unreachable struct {
 
 func (x *Runs_Unreachable) Reset() {
 	*x = Runs_Unreachable{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[24]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1852,7 @@ func (x *Runs_Unreachable) String() string {
 func (*Runs_Unreachable) ProtoMessage() {}
 
 func (x *Runs_Unreachable) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[24]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1865,7 @@ func (x *Runs_Unreachable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs_Unreachable.ProtoReflect.Descriptor instead.
 func (*Runs_Unreachable) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{4, 1}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{5, 1}
 }
 
 func (x *Runs_Unreachable) GetGateway() []byte {
@@ -1794,15 +1883,20 @@ func (x *Runs_Unreachable) GetTimeMs() int64 {
 }
 
 type Past_Shard struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Out           []*Span                `protobuf:"bytes,1,rep,name=out,proto3" json:"out,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Out   []*Span                `protobuf:"bytes,1,rep,name=out,proto3" json:"out,omitempty"`
+	// While over half of the gateways in the settings said that it was crowded.
+	Crowded []*Span `protobuf:"bytes,300,rep,name=crowded,proto3" json:"crowded,omitempty"`
+	// When Q of its boxes last gave words for work, with none behind, and the long gaps before that.
+	WorkedMs      int64   `protobuf:"varint,301,opt,name=worked_ms,json=workedMs,proto3" json:"worked_ms,omitempty"`
+	Idle          []*Span `protobuf:"bytes,302,rep,name=idle,proto3" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Past_Shard) Reset() {
 	*x = Past_Shard{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[25]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1908,7 @@ func (x *Past_Shard) String() string {
 func (*Past_Shard) ProtoMessage() {}
 
 func (x *Past_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[25]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,12 +1921,33 @@ func (x *Past_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Past_Shard.ProtoReflect.Descriptor instead.
 func (*Past_Shard) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{5, 0}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *Past_Shard) GetOut() []*Span {
 	if x != nil {
 		return x.Out
+	}
+	return nil
+}
+
+func (x *Past_Shard) GetCrowded() []*Span {
+	if x != nil {
+		return x.Crowded
+	}
+	return nil
+}
+
+func (x *Past_Shard) GetWorkedMs() int64 {
+	if x != nil {
+		return x.WorkedMs
+	}
+	return 0
+}
+
+func (x *Past_Shard) GetIdle() []*Span {
+	if x != nil {
+		return x.Idle
 	}
 	return nil
 }
@@ -1850,7 +1965,7 @@ type Past_Listing struct {
 
 func (x *Past_Listing) Reset() {
 	*x = Past_Listing{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[26]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1977,7 @@ func (x *Past_Listing) String() string {
 func (*Past_Listing) ProtoMessage() {}
 
 func (x *Past_Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[26]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1990,7 @@ func (x *Past_Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Past_Listing.ProtoReflect.Descriptor instead.
 func (*Past_Listing) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{5, 1}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{6, 1}
 }
 
 func (x *Past_Listing) GetGateway() []byte {
@@ -1917,7 +2032,7 @@ type Seal_Job struct {
 
 func (x *Seal_Job) Reset() {
 	*x = Seal_Job{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[27]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2044,7 @@ func (x *Seal_Job) String() string {
 func (*Seal_Job) ProtoMessage() {}
 
 func (x *Seal_Job) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[27]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2057,7 @@ func (x *Seal_Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal_Job.ProtoReflect.Descriptor instead.
 func (*Seal_Job) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{10, 0}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Seal_Job) GetJob() uint64 {
@@ -1969,7 +2084,7 @@ type Draw_Entry struct {
 
 func (x *Draw_Entry) Reset() {
 	*x = Draw_Entry{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[28]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2096,7 @@ func (x *Draw_Entry) String() string {
 func (*Draw_Entry) ProtoMessage() {}
 
 func (x *Draw_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[28]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2109,7 @@ func (x *Draw_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw_Entry.ProtoReflect.Descriptor instead.
 func (*Draw_Entry) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{12, 0}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Draw_Entry) GetJob() uint64 {
@@ -2022,7 +2137,7 @@ type Amended_Loss struct {
 
 func (x *Amended_Loss) Reset() {
 	*x = Amended_Loss{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[29]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2149,7 @@ func (x *Amended_Loss) String() string {
 func (*Amended_Loss) ProtoMessage() {}
 
 func (x *Amended_Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[29]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2162,7 @@ func (x *Amended_Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amended_Loss.ProtoReflect.Descriptor instead.
 func (*Amended_Loss) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{19, 0}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *Amended_Loss) GetTimeMs() int64 {
@@ -2075,7 +2190,7 @@ type Counters_Loss struct {
 
 func (x *Counters_Loss) Reset() {
 	*x = Counters_Loss{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[30]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2202,7 @@ func (x *Counters_Loss) String() string {
 func (*Counters_Loss) ProtoMessage() {}
 
 func (x *Counters_Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[30]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2215,7 @@ func (x *Counters_Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters_Loss.ProtoReflect.Descriptor instead.
 func (*Counters_Loss) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{20, 0}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *Counters_Loss) GetJob() uint64 {
@@ -2129,7 +2244,7 @@ type Counters_Booking struct {
 
 func (x *Counters_Booking) Reset() {
 	*x = Counters_Booking{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[31]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2256,7 @@ func (x *Counters_Booking) String() string {
 func (*Counters_Booking) ProtoMessage() {}
 
 func (x *Counters_Booking) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[31]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2269,7 @@ func (x *Counters_Booking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters_Booking.ProtoReflect.Descriptor instead.
 func (*Counters_Booking) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{20, 1}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{21, 1}
 }
 
 func (x *Counters_Booking) GetDay() int64 {
@@ -2182,7 +2297,7 @@ var File_quorumglass_rules_v1_rules_proto protoreflect.FileDescriptor
 
 const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\n" +
-	" quorumglass/rules/v1/rules.proto\x12\x14quorumglass.rules.v1\x1a\x19quorumglass/v1/eras.proto\x1a\x1bquorumglass/v1/intake.proto\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x1bquorumglass/v1/writes.proto\"\x99\x05\n" +
+	" quorumglass/rules/v1/rules.proto\x12\x14quorumglass.rules.v1\x1a\x19quorumglass/v1/eras.proto\x1a\x1bquorumglass/v1/intake.proto\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x19quorumglass/v1/work.proto\x1a\x1bquorumglass/v1/writes.proto\"\xcc\x05\n" +
 	"\aCommand\x123\n" +
 	"\x05write\x18\x01 \x01(\v2\x1b.quorumglass.rules.v1.WriteH\x00R\x05write\x123\n" +
 	"\x05batch\x18\x02 \x01(\v2\x1b.quorumglass.rules.v1.BatchH\x00R\x05batch\x120\n" +
@@ -2195,8 +2310,13 @@ const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\x06bundle\x18d \x01(\v2\x16.quorumglass.v1.BundleH\x00R\x06bundle\x123\n" +
 	"\x05beats\x18e \x01(\v2\x1b.quorumglass.rules.v1.BeatsH\x00R\x05beats\x123\n" +
 	"\x05total\x18f \x01(\v2\x1b.quorumglass.rules.v1.TotalH\x00R\x05total\x129\n" +
-	"\acharter\x18g \x01(\v2\x1d.quorumglass.rules.v1.CharterH\x00R\acharterB\x06\n" +
-	"\x04kind\"3\n" +
+	"\acharter\x18g \x01(\v2\x1d.quorumglass.rules.v1.CharterH\x00R\acharter\x121\n" +
+	"\x04work\x18\xac\x02 \x01(\v2\x1a.quorumglass.rules.v1.WorkH\x00R\x04workB\x06\n" +
+	"\x04kind\"\xac\x01\n" +
+	"\x04Work\x12(\n" +
+	"\x04work\x18\x01 \x01(\v2\x14.quorumglass.v1.WorkR\x04work\x12E\n" +
+	"\fattestations\x18\x02 \x03(\v2!.quorumglass.rules.v1.AttestationR\fattestations\x123\n" +
+	"\x06writes\x18\x03 \x03(\v2\x1b.quorumglass.rules.v1.WriteR\x06writes\"3\n" +
 	"\x05Beats\x12*\n" +
 	"\x05beats\x18\x01 \x03(\v2\x14.quorumglass.v1.BeatR\x05beats\"\xd2\x01\n" +
 	"\x05Total\x12.\n" +
@@ -2226,14 +2346,17 @@ const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\bfirst_ms\x18\xc8\x01 \x01(\x03R\afirstMs\x1a@\n" +
 	"\vUnreachable\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\fR\agateway\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x92\x03\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x99\x04\n" +
 	"\x04Past\x126\n" +
 	"\bunserved\x18\x01 \x03(\v2\x1a.quorumglass.rules.v1.SpanR\bunserved\x12.\n" +
 	"\x04jams\x18\x02 \x03(\v2\x1a.quorumglass.rules.v1.SpanR\x04jams\x128\n" +
 	"\x06shards\x18\x03 \x03(\v2 .quorumglass.rules.v1.Past.ShardR\x06shards\x12>\n" +
-	"\blistings\x18\x04 \x03(\v2\".quorumglass.rules.v1.Past.ListingR\blistings\x1a5\n" +
+	"\blistings\x18\x04 \x03(\v2\".quorumglass.rules.v1.Past.ListingR\blistings\x1a\xbb\x01\n" +
 	"\x05Shard\x12,\n" +
-	"\x03out\x18\x01 \x03(\v2\x1a.quorumglass.rules.v1.SpanR\x03out\x1aq\n" +
+	"\x03out\x18\x01 \x03(\v2\x1a.quorumglass.rules.v1.SpanR\x03out\x125\n" +
+	"\acrowded\x18\xac\x02 \x03(\v2\x1a.quorumglass.rules.v1.SpanR\acrowded\x12\x1c\n" +
+	"\tworked_ms\x18\xad\x02 \x01(\x03R\bworkedMs\x12/\n" +
+	"\x04idle\x18\xae\x02 \x03(\v2\x1a.quorumglass.rules.v1.SpanR\x04idle\x1aq\n" +
 	"\aListing\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\fR\agateway\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1b\n" +
@@ -2301,7 +2424,7 @@ const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\x06losses\x18e \x03(\v2\".quorumglass.rules.v1.Amended.LossR\x06losses\x1a3\n" +
 	"\x04Loss\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x12\n" +
-	"\x04jobs\x18\x02 \x01(\x04R\x04jobs\"\x96\x04\n" +
+	"\x04jobs\x18\x02 \x01(\x04R\x04jobs\"\xc5\x04\n" +
 	"\bCounters\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\x04R\x04jobs\x12\x16\n" +
 	"\x06leaves\x18\x02 \x01(\x04R\x06leaves\x12\x14\n" +
@@ -2312,7 +2435,8 @@ const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\x11second_edition_ms\x184 \x01(\x03R\x0fsecondEditionMs\x12\x18\n" +
 	"\abundles\x18d \x01(\x04R\abundles\x12-\n" +
 	"\x12jobs_before_fourth\x18\xc8\x01 \x01(\x04R\x10jobsBeforeFourth\x12+\n" +
-	"\x11fourth_edition_ms\x18\xc9\x01 \x01(\x03R\x0ffourthEditionMs\x1a(\n" +
+	"\x11fourth_edition_ms\x18\xc9\x01 \x01(\x03R\x0ffourthEditionMs\x12-\n" +
+	"\x12fifth_edition_leaf\x18\xac\x02 \x01(\x04R\x10fifthEditionLeaf\x1a(\n" +
 	"\x04Loss\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x0e\n" +
 	"\x02ms\x18\x02 \x01(\x03R\x02ms\x1aa\n" +
@@ -2340,108 +2464,116 @@ func file_quorumglass_rules_v1_rules_proto_rawDescGZIP() []byte {
 	return file_quorumglass_rules_v1_rules_proto_rawDescData
 }
 
-var file_quorumglass_rules_v1_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_quorumglass_rules_v1_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_quorumglass_rules_v1_rules_proto_goTypes = []any{
 	(*Command)(nil),          // 0: quorumglass.rules.v1.Command
-	(*Beats)(nil),            // 1: quorumglass.rules.v1.Beats
-	(*Total)(nil),            // 2: quorumglass.rules.v1.Total
-	(*Charter)(nil),          // 3: quorumglass.rules.v1.Charter
-	(*Runs)(nil),             // 4: quorumglass.rules.v1.Runs
-	(*Past)(nil),             // 5: quorumglass.rules.v1.Past
-	(*Span)(nil),             // 6: quorumglass.rules.v1.Span
-	(*Write)(nil),            // 7: quorumglass.rules.v1.Write
-	(*Attestation)(nil),      // 8: quorumglass.rules.v1.Attestation
-	(*Batch)(nil),            // 9: quorumglass.rules.v1.Batch
-	(*Seal)(nil),             // 10: quorumglass.rules.v1.Seal
-	(*Unreleased)(nil),       // 11: quorumglass.rules.v1.Unreleased
-	(*Draw)(nil),             // 12: quorumglass.rules.v1.Draw
-	(*Away)(nil),             // 13: quorumglass.rules.v1.Away
-	(*Silence)(nil),          // 14: quorumglass.rules.v1.Silence
-	(*Unheard)(nil),          // 15: quorumglass.rules.v1.Unheard
-	(*Swamped)(nil),          // 16: quorumglass.rules.v1.Swamped
-	(*Spell)(nil),            // 17: quorumglass.rules.v1.Spell
-	(*Edition)(nil),          // 18: quorumglass.rules.v1.Edition
-	(*Amended)(nil),          // 19: quorumglass.rules.v1.Amended
-	(*Counters)(nil),         // 20: quorumglass.rules.v1.Counters
-	(*Answer)(nil),           // 21: quorumglass.rules.v1.Answer
-	(*Charter_Ready)(nil),    // 22: quorumglass.rules.v1.Charter.Ready
-	(*Runs_Run)(nil),         // 23: quorumglass.rules.v1.Runs.Run
-	(*Runs_Unreachable)(nil), // 24: quorumglass.rules.v1.Runs.Unreachable
-	(*Past_Shard)(nil),       // 25: quorumglass.rules.v1.Past.Shard
-	(*Past_Listing)(nil),     // 26: quorumglass.rules.v1.Past.Listing
-	(*Seal_Job)(nil),         // 27: quorumglass.rules.v1.Seal.Job
-	(*Draw_Entry)(nil),       // 28: quorumglass.rules.v1.Draw.Entry
-	(*Amended_Loss)(nil),     // 29: quorumglass.rules.v1.Amended.Loss
-	(*Counters_Loss)(nil),    // 30: quorumglass.rules.v1.Counters.Loss
-	(*Counters_Booking)(nil), // 31: quorumglass.rules.v1.Counters.Booking
-	(*api.Bundle)(nil),       // 32: quorumglass.v1.Bundle
-	(*api.Beat)(nil),         // 33: quorumglass.v1.Beat
-	(*api.Summed)(nil),       // 34: quorumglass.v1.Summed
-	(*api.BoxSignature)(nil), // 35: quorumglass.v1.BoxSignature
-	(*api.Era)(nil),          // 36: quorumglass.v1.Era
-	(*api.LogProof)(nil),     // 37: quorumglass.v1.LogProof
-	(*api.SignedWrite)(nil),  // 38: quorumglass.v1.SignedWrite
-	(*api.Write)(nil),        // 39: quorumglass.v1.Write
-	(*api.Certificate)(nil),  // 40: quorumglass.v1.Certificate
-	(*api.Charter)(nil),      // 41: quorumglass.v1.Charter
-	(*api.Outcome)(nil),      // 42: quorumglass.v1.Outcome
-	(*api.Refusal)(nil),      // 43: quorumglass.v1.Refusal
-	(*api.Hold)(nil),         // 44: quorumglass.v1.Hold
-	(*api.Beacon)(nil),       // 45: quorumglass.v1.Beacon
+	(*Work)(nil),             // 1: quorumglass.rules.v1.Work
+	(*Beats)(nil),            // 2: quorumglass.rules.v1.Beats
+	(*Total)(nil),            // 3: quorumglass.rules.v1.Total
+	(*Charter)(nil),          // 4: quorumglass.rules.v1.Charter
+	(*Runs)(nil),             // 5: quorumglass.rules.v1.Runs
+	(*Past)(nil),             // 6: quorumglass.rules.v1.Past
+	(*Span)(nil),             // 7: quorumglass.rules.v1.Span
+	(*Write)(nil),            // 8: quorumglass.rules.v1.Write
+	(*Attestation)(nil),      // 9: quorumglass.rules.v1.Attestation
+	(*Batch)(nil),            // 10: quorumglass.rules.v1.Batch
+	(*Seal)(nil),             // 11: quorumglass.rules.v1.Seal
+	(*Unreleased)(nil),       // 12: quorumglass.rules.v1.Unreleased
+	(*Draw)(nil),             // 13: quorumglass.rules.v1.Draw
+	(*Away)(nil),             // 14: quorumglass.rules.v1.Away
+	(*Silence)(nil),          // 15: quorumglass.rules.v1.Silence
+	(*Unheard)(nil),          // 16: quorumglass.rules.v1.Unheard
+	(*Swamped)(nil),          // 17: quorumglass.rules.v1.Swamped
+	(*Spell)(nil),            // 18: quorumglass.rules.v1.Spell
+	(*Edition)(nil),          // 19: quorumglass.rules.v1.Edition
+	(*Amended)(nil),          // 20: quorumglass.rules.v1.Amended
+	(*Counters)(nil),         // 21: quorumglass.rules.v1.Counters
+	(*Answer)(nil),           // 22: quorumglass.rules.v1.Answer
+	(*Charter_Ready)(nil),    // 23: quorumglass.rules.v1.Charter.Ready
+	(*Runs_Run)(nil),         // 24: quorumglass.rules.v1.Runs.Run
+	(*Runs_Unreachable)(nil), // 25: quorumglass.rules.v1.Runs.Unreachable
+	(*Past_Shard)(nil),       // 26: quorumglass.rules.v1.Past.Shard
+	(*Past_Listing)(nil),     // 27: quorumglass.rules.v1.Past.Listing
+	(*Seal_Job)(nil),         // 28: quorumglass.rules.v1.Seal.Job
+	(*Draw_Entry)(nil),       // 29: quorumglass.rules.v1.Draw.Entry
+	(*Amended_Loss)(nil),     // 30: quorumglass.rules.v1.Amended.Loss
+	(*Counters_Loss)(nil),    // 31: quorumglass.rules.v1.Counters.Loss
+	(*Counters_Booking)(nil), // 32: quorumglass.rules.v1.Counters.Booking
+	(*api.Bundle)(nil),       // 33: quorumglass.v1.Bundle
+	(*api.Work)(nil),         // 34: quorumglass.v1.Work
+	(*api.Beat)(nil),         // 35: quorumglass.v1.Beat
+	(*api.Summed)(nil),       // 36: quorumglass.v1.Summed
+	(*api.BoxSignature)(nil), // 37: quorumglass.v1.BoxSignature
+	(*api.Era)(nil),          // 38: quorumglass.v1.Era
+	(*api.LogProof)(nil),     // 39: quorumglass.v1.LogProof
+	(*api.SignedWrite)(nil),  // 40: quorumglass.v1.SignedWrite
+	(*api.Write)(nil),        // 41: quorumglass.v1.Write
+	(*api.Certificate)(nil),  // 42: quorumglass.v1.Certificate
+	(*api.Charter)(nil),      // 43: quorumglass.v1.Charter
+	(*api.Outcome)(nil),      // 44: quorumglass.v1.Outcome
+	(*api.Refusal)(nil),      // 45: quorumglass.v1.Refusal
+	(*api.Hold)(nil),         // 46: quorumglass.v1.Hold
+	(*api.Beacon)(nil),       // 47: quorumglass.v1.Beacon
 }
 var file_quorumglass_rules_v1_rules_proto_depIdxs = []int32{
-	7,  // 0: quorumglass.rules.v1.Command.write:type_name -> quorumglass.rules.v1.Write
-	9,  // 1: quorumglass.rules.v1.Command.batch:type_name -> quorumglass.rules.v1.Batch
-	10, // 2: quorumglass.rules.v1.Command.seal:type_name -> quorumglass.rules.v1.Seal
-	12, // 3: quorumglass.rules.v1.Command.draw:type_name -> quorumglass.rules.v1.Draw
-	13, // 4: quorumglass.rules.v1.Command.away:type_name -> quorumglass.rules.v1.Away
-	18, // 5: quorumglass.rules.v1.Command.edition:type_name -> quorumglass.rules.v1.Edition
-	15, // 6: quorumglass.rules.v1.Command.unheard:type_name -> quorumglass.rules.v1.Unheard
-	16, // 7: quorumglass.rules.v1.Command.swamped:type_name -> quorumglass.rules.v1.Swamped
-	32, // 8: quorumglass.rules.v1.Command.bundle:type_name -> quorumglass.v1.Bundle
-	1,  // 9: quorumglass.rules.v1.Command.beats:type_name -> quorumglass.rules.v1.Beats
-	2,  // 10: quorumglass.rules.v1.Command.total:type_name -> quorumglass.rules.v1.Total
-	3,  // 11: quorumglass.rules.v1.Command.charter:type_name -> quorumglass.rules.v1.Charter
-	33, // 12: quorumglass.rules.v1.Beats.beats:type_name -> quorumglass.v1.Beat
-	34, // 13: quorumglass.rules.v1.Total.summed:type_name -> quorumglass.v1.Summed
-	35, // 14: quorumglass.rules.v1.Total.signatures:type_name -> quorumglass.v1.BoxSignature
-	8,  // 15: quorumglass.rules.v1.Total.attestations:type_name -> quorumglass.rules.v1.Attestation
-	36, // 16: quorumglass.rules.v1.Charter.era:type_name -> quorumglass.v1.Era
-	22, // 17: quorumglass.rules.v1.Charter.ready:type_name -> quorumglass.rules.v1.Charter.Ready
-	37, // 18: quorumglass.rules.v1.Charter.records:type_name -> quorumglass.v1.LogProof
-	23, // 19: quorumglass.rules.v1.Runs.runs:type_name -> quorumglass.rules.v1.Runs.Run
-	24, // 20: quorumglass.rules.v1.Runs.unreachable:type_name -> quorumglass.rules.v1.Runs.Unreachable
-	6,  // 21: quorumglass.rules.v1.Past.unserved:type_name -> quorumglass.rules.v1.Span
-	6,  // 22: quorumglass.rules.v1.Past.jams:type_name -> quorumglass.rules.v1.Span
-	25, // 23: quorumglass.rules.v1.Past.shards:type_name -> quorumglass.rules.v1.Past.Shard
-	26, // 24: quorumglass.rules.v1.Past.listings:type_name -> quorumglass.rules.v1.Past.Listing
-	38, // 25: quorumglass.rules.v1.Write.signed:type_name -> quorumglass.v1.SignedWrite
-	8,  // 26: quorumglass.rules.v1.Write.attestations:type_name -> quorumglass.rules.v1.Attestation
-	39, // 27: quorumglass.rules.v1.Write.write:type_name -> quorumglass.v1.Write
-	40, // 28: quorumglass.rules.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
-	27, // 29: quorumglass.rules.v1.Seal.jobs:type_name -> quorumglass.rules.v1.Seal.Job
-	28, // 30: quorumglass.rules.v1.Draw.entries:type_name -> quorumglass.rules.v1.Draw.Entry
-	14, // 31: quorumglass.rules.v1.Away.silences:type_name -> quorumglass.rules.v1.Silence
-	8,  // 32: quorumglass.rules.v1.Silence.attestation:type_name -> quorumglass.rules.v1.Attestation
-	17, // 33: quorumglass.rules.v1.Swamped.spells:type_name -> quorumglass.rules.v1.Spell
-	8,  // 34: quorumglass.rules.v1.Spell.attestation:type_name -> quorumglass.rules.v1.Attestation
-	8,  // 35: quorumglass.rules.v1.Edition.attestations:type_name -> quorumglass.rules.v1.Attestation
-	41, // 36: quorumglass.rules.v1.Amended.charter:type_name -> quorumglass.v1.Charter
-	29, // 37: quorumglass.rules.v1.Amended.losses:type_name -> quorumglass.rules.v1.Amended.Loss
-	30, // 38: quorumglass.rules.v1.Counters.losses:type_name -> quorumglass.rules.v1.Counters.Loss
-	31, // 39: quorumglass.rules.v1.Counters.bookings:type_name -> quorumglass.rules.v1.Counters.Booking
-	42, // 40: quorumglass.rules.v1.Answer.outcome:type_name -> quorumglass.v1.Outcome
-	43, // 41: quorumglass.rules.v1.Answer.refusal:type_name -> quorumglass.v1.Refusal
-	8,  // 42: quorumglass.rules.v1.Charter.Ready.attestation:type_name -> quorumglass.rules.v1.Attestation
-	33, // 43: quorumglass.rules.v1.Runs.Run.beat:type_name -> quorumglass.v1.Beat
-	6,  // 44: quorumglass.rules.v1.Past.Shard.out:type_name -> quorumglass.rules.v1.Span
-	44, // 45: quorumglass.rules.v1.Seal.Job.holds:type_name -> quorumglass.v1.Hold
-	45, // 46: quorumglass.rules.v1.Draw.Entry.beacon:type_name -> quorumglass.v1.Beacon
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	8,  // 0: quorumglass.rules.v1.Command.write:type_name -> quorumglass.rules.v1.Write
+	10, // 1: quorumglass.rules.v1.Command.batch:type_name -> quorumglass.rules.v1.Batch
+	11, // 2: quorumglass.rules.v1.Command.seal:type_name -> quorumglass.rules.v1.Seal
+	13, // 3: quorumglass.rules.v1.Command.draw:type_name -> quorumglass.rules.v1.Draw
+	14, // 4: quorumglass.rules.v1.Command.away:type_name -> quorumglass.rules.v1.Away
+	19, // 5: quorumglass.rules.v1.Command.edition:type_name -> quorumglass.rules.v1.Edition
+	16, // 6: quorumglass.rules.v1.Command.unheard:type_name -> quorumglass.rules.v1.Unheard
+	17, // 7: quorumglass.rules.v1.Command.swamped:type_name -> quorumglass.rules.v1.Swamped
+	33, // 8: quorumglass.rules.v1.Command.bundle:type_name -> quorumglass.v1.Bundle
+	2,  // 9: quorumglass.rules.v1.Command.beats:type_name -> quorumglass.rules.v1.Beats
+	3,  // 10: quorumglass.rules.v1.Command.total:type_name -> quorumglass.rules.v1.Total
+	4,  // 11: quorumglass.rules.v1.Command.charter:type_name -> quorumglass.rules.v1.Charter
+	1,  // 12: quorumglass.rules.v1.Command.work:type_name -> quorumglass.rules.v1.Work
+	34, // 13: quorumglass.rules.v1.Work.work:type_name -> quorumglass.v1.Work
+	9,  // 14: quorumglass.rules.v1.Work.attestations:type_name -> quorumglass.rules.v1.Attestation
+	8,  // 15: quorumglass.rules.v1.Work.writes:type_name -> quorumglass.rules.v1.Write
+	35, // 16: quorumglass.rules.v1.Beats.beats:type_name -> quorumglass.v1.Beat
+	36, // 17: quorumglass.rules.v1.Total.summed:type_name -> quorumglass.v1.Summed
+	37, // 18: quorumglass.rules.v1.Total.signatures:type_name -> quorumglass.v1.BoxSignature
+	9,  // 19: quorumglass.rules.v1.Total.attestations:type_name -> quorumglass.rules.v1.Attestation
+	38, // 20: quorumglass.rules.v1.Charter.era:type_name -> quorumglass.v1.Era
+	23, // 21: quorumglass.rules.v1.Charter.ready:type_name -> quorumglass.rules.v1.Charter.Ready
+	39, // 22: quorumglass.rules.v1.Charter.records:type_name -> quorumglass.v1.LogProof
+	24, // 23: quorumglass.rules.v1.Runs.runs:type_name -> quorumglass.rules.v1.Runs.Run
+	25, // 24: quorumglass.rules.v1.Runs.unreachable:type_name -> quorumglass.rules.v1.Runs.Unreachable
+	7,  // 25: quorumglass.rules.v1.Past.unserved:type_name -> quorumglass.rules.v1.Span
+	7,  // 26: quorumglass.rules.v1.Past.jams:type_name -> quorumglass.rules.v1.Span
+	26, // 27: quorumglass.rules.v1.Past.shards:type_name -> quorumglass.rules.v1.Past.Shard
+	27, // 28: quorumglass.rules.v1.Past.listings:type_name -> quorumglass.rules.v1.Past.Listing
+	40, // 29: quorumglass.rules.v1.Write.signed:type_name -> quorumglass.v1.SignedWrite
+	9,  // 30: quorumglass.rules.v1.Write.attestations:type_name -> quorumglass.rules.v1.Attestation
+	41, // 31: quorumglass.rules.v1.Write.write:type_name -> quorumglass.v1.Write
+	42, // 32: quorumglass.rules.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
+	28, // 33: quorumglass.rules.v1.Seal.jobs:type_name -> quorumglass.rules.v1.Seal.Job
+	29, // 34: quorumglass.rules.v1.Draw.entries:type_name -> quorumglass.rules.v1.Draw.Entry
+	15, // 35: quorumglass.rules.v1.Away.silences:type_name -> quorumglass.rules.v1.Silence
+	9,  // 36: quorumglass.rules.v1.Silence.attestation:type_name -> quorumglass.rules.v1.Attestation
+	18, // 37: quorumglass.rules.v1.Swamped.spells:type_name -> quorumglass.rules.v1.Spell
+	9,  // 38: quorumglass.rules.v1.Spell.attestation:type_name -> quorumglass.rules.v1.Attestation
+	9,  // 39: quorumglass.rules.v1.Edition.attestations:type_name -> quorumglass.rules.v1.Attestation
+	43, // 40: quorumglass.rules.v1.Amended.charter:type_name -> quorumglass.v1.Charter
+	30, // 41: quorumglass.rules.v1.Amended.losses:type_name -> quorumglass.rules.v1.Amended.Loss
+	31, // 42: quorumglass.rules.v1.Counters.losses:type_name -> quorumglass.rules.v1.Counters.Loss
+	32, // 43: quorumglass.rules.v1.Counters.bookings:type_name -> quorumglass.rules.v1.Counters.Booking
+	44, // 44: quorumglass.rules.v1.Answer.outcome:type_name -> quorumglass.v1.Outcome
+	45, // 45: quorumglass.rules.v1.Answer.refusal:type_name -> quorumglass.v1.Refusal
+	9,  // 46: quorumglass.rules.v1.Charter.Ready.attestation:type_name -> quorumglass.rules.v1.Attestation
+	35, // 47: quorumglass.rules.v1.Runs.Run.beat:type_name -> quorumglass.v1.Beat
+	7,  // 48: quorumglass.rules.v1.Past.Shard.out:type_name -> quorumglass.rules.v1.Span
+	7,  // 49: quorumglass.rules.v1.Past.Shard.crowded:type_name -> quorumglass.rules.v1.Span
+	7,  // 50: quorumglass.rules.v1.Past.Shard.idle:type_name -> quorumglass.rules.v1.Span
+	46, // 51: quorumglass.rules.v1.Seal.Job.holds:type_name -> quorumglass.v1.Hold
+	47, // 52: quorumglass.rules.v1.Draw.Entry.beacon:type_name -> quorumglass.v1.Beacon
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_rules_v1_rules_proto_init() }
@@ -2462,6 +2594,7 @@ func file_quorumglass_rules_v1_rules_proto_init() {
 		(*Command_Beats)(nil),
 		(*Command_Total)(nil),
 		(*Command_Charter)(nil),
+		(*Command_Work)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2469,7 +2602,7 @@ func file_quorumglass_rules_v1_rules_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_rules_v1_rules_proto_rawDesc), len(file_quorumglass_rules_v1_rules_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

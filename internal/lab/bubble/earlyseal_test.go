@@ -1,0 +1,42 @@
+package bubble_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/audit"
+	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+func TestADeadGatewayDelaysOnlyAPollThatItMayHaveVotersOf(t *testing.T) {
+	inEdition(t, genesis.FifthEdition, func(t *testing.T, n *bubble.Network) {
+		request := func(closesIn time.Duration, voters uint32) *bubble.Poll {
+			spec := n.Spec(closesIn)
+			spec.MaxVoters, spec.DecryptWindowMs = voters, time.Hour.Milliseconds()
+			p := n.Request(spec)
+			_, err := p.Vote(0, voting.Answer{0})
+			check(t, err)
+			return p
+		}
+		noTurnLeft, justDead, longDead := request(20*time.Second, 1), request(20*time.Second, 2), request(60*time.Second, 2)
+		time.Sleep(time.Until(noTurnLeft.Closes) - 5*time.Second)
+		n.Gateways[1].Kill()
+
+		for _, p := range []*bubble.Poll{noTurnLeft, justDead, longDead} {
+			result, due := p.Result(), time.Duration(0)
+			if p == justDead {
+				due = records.Doubt(p.Job.Spec())
+			}
+			waited := time.UnixMilli(result.Job.Sealed.TimeMs).Sub(p.Closes)
+			if waited < due || waited > due+time.Second || result.ShutOut.Possible() == (p == noTurnLeft) {
+				t.Errorf("poll %d was sealed %v after its close, and not %v, with %+v", p.ID, waited, due, result.ShutOut)
+			}
+			if report, err := audit.Live(n.Context(), n.Client, p.ID, audit.Options{}); err != nil || !report.Established {
+				t.Errorf("the audit of poll %d gave %+v, %v", p.ID, report, err)
+			}
+		}
+	})
+}

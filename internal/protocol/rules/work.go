@@ -1,0 +1,171 @@
+package rules
+
+// From edition 5 the rules take dealings and shares on the word of Q boxes of their job's shard.
+// No node sends such a command yet, so attested ones are still taken too: see journal/edition-5.md.
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+	"github.com/quorumglass/quorumglass/internal/protocol/spans"
+)
+
+// workedStepMs is how far a shard's time of service must move to be stored again. Work comes every 10 ms.
+const workedStepMs = 500
+
+// planWork gives each piece and each result its own verdict, and leaves nothing pending.
+func (s *State) planWork(command *rulespb.Work, now int64) (plan, error) {
+	work := command.GetWork()
+	if err := intake.CheckWork(work); err != nil {
+		return plan{}, err
+	}
+	if len(command.GetWrites()) != len(work.GetPieces())+len(work.GetPublishes()) || len(work.GetWords()) == 0 || int(work.Shard) >= len(s.settings.AllShards()) {
+		return refuse(api.Reason_REASON_MALFORMED, "the work lacks its writes, its words or its shard")
+	}
+	for _, word := range work.Words {
+		// From then on the box may delete the pieces.
+		if word.GetTimeMs() <= now-intake.HeldLife.Milliseconds() {
+			return refuse(api.Reason_REASON_EXPIRED, "the word of keeper %d's box is from %s; have it renewed", word.GetKeeper(), clock(word.GetTimeMs()))
+		}
+	}
+	return will(0, func() {
+		s.noteWorked(work)
+		s.takePieces(command)
+		for _, w := range command.Writes[len(work.Pieces):] {
+			s.step.verdicts = append(s.step.verdicts, api.ReasonOf(s.takePublish(w)))
+		}
+	}), nil
+}
+
+// takePieces logs the leaf before the first piece that it takes. So whoever reads of a key or a result knows by then who holds its work.
+func (s *State) takePieces(command *rulespb.Work) {
+	var leaf *api.Worked
+	for i, piece := range command.Work.Pieces {
+		p, named, err := s.planPiece(command, piece, command.Writes[i])
+		if err == nil && p.commit != nil {
+			if leaf == nil {
+				leaf = s.logWorked(command.Work)
+			}
+			s.step.atBoxes = !named.Lasting
+			if err = p.commit(); err == nil {
+				leaf.Pieces = append(leaf.Pieces, named)
+			}
+			s.step.atBoxes = false
+		}
+		s.step.verdicts = append(s.step.verdicts, api.ReasonOf(err))
+	}
+}
+
+func (s *State) logWorked(work *api.Work) *api.Worked {
+	leaf := &api.Worked{TimeMs: s.step.now, Shard: work.Shard}
+	for _, word := range work.Words {
+		leaf.Holders |= 1 << (word.GetKeeper() - 1)
+	}
+	s.log(&api.Event{Kind: &api.Event_Worked{Worked: leaf}})
+	return leaf
+}
+
+// planPiece also returns what the leaf would say of it.
+func (s *State) planPiece(command *rulespb.Work, piece *api.Work_Piece, w *rulespb.Write) (plan, *api.Worked_Piece, error) {
+	const unproved = api.Reason_REASON_BAD_CERTIFICATE
+	id, _ := records.ContributionJob(w.GetWrite())
+	isDealing := w.GetWrite().GetDeal() != nil
+	if !isDealing && w.GetWrite().GetGiveShare() == nil {
+		return plan{}, nil, api.Refuse(api.Reason_REASON_MALFORMED, "a piece is a dealing or a share")
+	}
+	j, err := s.find(id)
+	if err != nil {
+		return plan{}, nil, err
+	}
+	named := &api.Worked_Piece{
+		Job: id, Member: uint32(j.record.MemberNumber(w.Signer)), Hash: records.AttachmentHash(w.Write),
+		Kind: api.Worked_KIND_SHARE, Lasting: records.Wide(j.params),
+	}
+	if isDealing {
+		named.Kind, named.Lasting = api.Worked_KIND_DEALING, j.record.Spec().Locked()
+	}
+	switch statement, err := records.AttachmentDigest(s.genesis.Roster().EraID(s.network.ID), w, j.record); {
+	case err != nil:
+		return plan{}, nil, err
+	case j.record.Requested.Shard != command.Work.Shard || !bytes.Equal(statement[:], piece.Statement):
+		return plan{}, nil, api.Refuse(unproved, "the boxes are not those of job %d, or checked this for another", id)
+	case named.Lasting && len(command.Attestations) == 0:
+		return plan{}, nil, api.Refuse(unproved, "job %d needs this for longer than boxes keep it", id)
+	}
+	p, err := s.planWrite(w, Stored{}, s.step.now)
+	return p, named, err
+}
+
+func (s *State) takePublish(w *rulespb.Write) error {
+	if w.GetWrite().GetPublish() == nil {
+		return api.Refuse(api.Reason_REASON_MALFORMED, "this is not a result")
+	}
+	_, err := s.run(&rulespb.Command{Kind: &rulespb.Command_Write{Write: w}}, Stored{})
+	return err
+}
+
+// keepWork adds a reference to the blob of a dealing or a share, unless only boxes have it.
+func (s *State) keepWork(blob []byte) {
+	if !s.step.atBoxes {
+		s.changed.keep = append(s.changed.keep, hash(blob))
+	}
+}
+
+// noteWorked takes Q words, with none behind, to show that a shard served when the oldest was given.
+// By the entry's time, a replica could replay a dead shard's last words, and have its members blamed.
+func (s *State) noteWorked(work *api.Work) {
+	if slices.ContainsFunc(work.Words, (*api.WorkWord).GetBehind) {
+		return
+	}
+	worked, last := s.step.now, s.pastOfShard(work.Shard).GetWorkedMs()
+	for _, word := range work.Words {
+		worked = min(worked, word.GetTimeMs())
+	}
+	if worked < last+workedStepMs {
+		return
+	}
+	shard, lag := s.editShard(work.Shard), intake.WorkLag.Milliseconds()
+	if shard.WorkedMs = worked; last != 0 && last+lag < worked-lag {
+		shard.Idle = spans.Set(shard.Idle).With(last+lag, worked-lag).Since(s.firstCallIn(work.Shard)).AtMost(maxSpans)
+	}
+}
+
+// firstCallIn returns since when any job of a shard has awaited its members, or else the present.
+func (s *State) firstCallIn(shard uint32) int64 {
+	first := s.step.now
+	for _, j := range s.agenda {
+		if called, awaits := j.calledMs(); awaits && j.record.Requested.Shard == shard {
+			first = min(first, called)
+		}
+	}
+	return first
+}
+
+// calledMs returns since when a job has awaited dealings or shares, if it does.
+func (j *openJob) calledMs() (ms int64, awaits bool) {
+	switch j.record.Stage {
+	case api.Stage_STAGE_KEYGEN:
+		return j.record.Drawn.TimeMs, true
+	case api.Stage_STAGE_DECRYPTING:
+		return j.record.Closed.TimeMs, true
+	}
+	return 0, false
+}
+
+// unworked returns the time in which a job awaited its members, and its shard is not shown to have served.
+// While members can still do without their shard, one that has never carried work is taken to have served.
+func (s *State) unworked(j *openJob) (idle spans.Set) {
+	shard := s.pastOfShard(j.record.Requested.Shard)
+	called, awaits := j.calledMs()
+	if !awaits || shard.GetWorkedMs() == 0 {
+		return nil
+	}
+	for _, span := range spans.Set(shard.Idle).Since(called).With(shard.WorkedMs+intake.WorkLag.Milliseconds(), s.step.now) {
+		idle = idle.With(max(span.FromMs, called), span.UntilMs)
+	}
+	return idle
+}
