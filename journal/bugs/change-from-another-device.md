@@ -38,6 +38,6 @@ On real processes, with three gateways, every replica was out from 18 s before a
 | Send `Quorumglass-Notice`, as Go does | Gateways' preflight answers do not list it, so a browser's look-ups would fail at every gateway of 3.0 but the page's own |
 | Keep the notice on the device, like a ballot | It is of no use without the answers, which must not outlast the tab |
 
-**Cost.** Without that header, the result can warn of such a change though it is counted. Its review has no fingerprint and no challenge, since the ballot does not exist yet. The answers and the code stay in the tab's session until it does.
+**Cost.** Without that header, the result could warn of such a change though it was counted, [until the URL said the same](old-tab-recasts-an-earlier-change.md#later). Its review has no fingerprint and no challenge, since the ballot does not exist yet. The answers and the code stay in the tab's session until it does.
 
 **Still open.** A program that looks the last ballot up itself has no answers yet to give notice of: `TestBugAChangeThatGivesNoNoticeNeedsTheLedger`. And by reading, the page gives none for a ballot that it has at hand, which [may have been replaced elsewhere](overtaken-change-lost-unwarned.md). Both are lost with a warning.

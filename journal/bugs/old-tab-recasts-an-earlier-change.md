@@ -24,13 +24,19 @@
 
 **Test.** `TestAChangeOfAnUnseenBallotReplacesNoLaterVoteAndItsLossIsTold`.
 
-## Still open
+## Later
 
 The rule of one turn asked again after any older change from elsewhere, and missed a first ballot that came later. It has given way to [a comparison of times](earlier-change-replaces-the-later.md).
 
-An independent test of the first fix saw four more things, which have no test:
+An independent test of the first fix saw four more things, and a later one a fifth.
 
-- An old tab casts with no click after *Keep my vote as it is* in another tab.
-- A device that lost a change says so even after another device's change has counted.
-- A reload at the question drops its warning, and the button that keeps the vote.
-- A change that is counted after an outage at the close still leaves one voter given up in the seal.
+| Showed | Fix |
+|---|---|
+| An old tab cast with no click after *Keep my vote as it is* in another | The device notes when the vote was kept. A tab whose click is older gives its change up, and if it is open withdraws its notice |
+| A device that lost a change said so even after another device's change had counted | It says that a later ballot stands, and that its own was never sent. Dropping the word of the loss was not chosen: the other ballot may have been chosen first, and only counted later |
+| A reload at the question dropped its warning, and the button that keeps the vote | The doubt is kept with the answers |
+| A change that was counted after an outage at the close, or was given up for the old vote, left a warning of two voters | Each gateway took a failed look-up for a voter. Go marks such look-ups with a header, which gateways up to 3.1 do not let a browser send. The page and the module now add `?notice` to the URL, which those ignore |
+
+A tab that is away while the vote is kept cannot withdraw its notice, so the result can warn of that.
+
+**Tests.** `TestAChangeThatIsGivenUpIsNotCastAndLeavesNoWarning`, `TestAChangeThatIsCountedAfterAnOutageLeavesNoWarning`.

@@ -14,7 +14,7 @@ import (
 
 // without has every gateway answer Gone to a METHOD.
 const without = `{ const inner = fetch;
-	globalThis.fetch = (url, options) => String(url).endsWith("/METHOD") ? Promise.resolve(Response.json({ message: "Gone: it is", details: [{}] }, { status: 400 })) : inner(url, options); }`
+	globalThis.fetch = (url, options) => new URL(url, location).pathname.endsWith("/METHOD") ? Promise.resolve(Response.json({ message: "Gone: it is", details: [{}] }, { status: 400 })) : inner(url, options); }`
 
 func TestCountedIsSaidOnlyOfTheseAnswers(t *testing.T) {
 	inBrowser(t)

@@ -131,6 +131,79 @@ func TestAChangeOfAnUnseenBallotReplacesNoLaterVoteAndItsLossIsTold(t *testing.T
 	})
 }
 
+func TestAChangeThatIsGivenUpIsNotCastAndLeavesNoWarning(t *testing.T) {
+	inBrowser(t)
+	b, m, code := startBrowser(t), startNetwork(t, "toy", 3, 1).convene(t, 4), library.NewChangeCode()
+	hold := func(t *testing.T) (poll uint64, ballot library.Ballot) {
+		poll, links, err := m.chair.Create(t.Context(), m.Treasury, changeableLunch(m.members))
+		must(t, err)
+		ballot = library.Ballot{Link: links[0], Answers: [][]int{{0}}, Code: code}
+		_, err = m.chair.Cast(t.Context(), ballot)
+		must(t, err)
+		return poll, ballot
+	}
+	goOn := func(t *testing.T, ballot library.Ballot) (*browser, *tab, *wire) {
+		device, page, link := changeUnseen(t, b, newWire(t, m.gateway), ballot.Link, code)
+		page.awaitNoticesTicket()
+		return device, page, link
+	}
+	wantSoup := func(t *testing.T, poll uint64, link *wire) *library.Result {
+		m.close(poll)
+		result, err := m.chair.Result(t.Context(), poll)
+		if must(t, err); slices.Contains(link.methods(), "cast") || result.Questions[0].Totals[0] != 1 {
+			t.Errorf("the change was cast: the totals are %v", result.Questions[0].Totals)
+		}
+		return result
+	}
+
+	t.Run("the vote is kept in another tab", func(t *testing.T) {
+		poll, ballot := hold(t)
+		device, page, link := goOn(t, ballot)
+		device.open(t, phone, ballot.Link).click("#go-on", "#keep")
+		page.await("main:not([data-screen=sending])", "")
+		link.set("GetReceipt", nil)
+		page.awaitScreen("used")
+		if result := wantSoup(t, poll, link); len(result.ShutOut) > 0 {
+			t.Errorf("the result warns: %v", result.ShutOut)
+		}
+	})
+	t.Run("it is kept while the tab is away", func(t *testing.T) {
+		poll, ballot := hold(t)
+		device, page, link := goOn(t, ballot)
+		page.do(chromedp.Navigate("about:blank"))
+		device.open(t, phone, ballot.Link).click("#go-on", "#keep")
+		link.set("GetReceipt", nil)
+		page.do(chromedp.Navigate(ballot.Link))
+		page.awaitScreen("used")
+		wantSoup(t, poll, link)
+	})
+	t.Run("it is kept at the question, after a reload", func(t *testing.T) {
+		poll, ballot := hold(t)
+		_, page, link := goOn(t, ballot)
+		_, err := m.chair.ChangeLast(t.Context(), ballot)
+		must(t, err)
+		link.set("GetReceipt", nil)
+		page.await("main[data-screen=review]", "may be newer")
+		evaluate[string](page, `document.body.id = "before"`)
+		page.do(chromedp.Reload())
+		page.await("body:not(#before) main[data-screen=review]", "may be newer")
+		page.click("#keep")
+		page.awaitScreen("used")
+		if result := wantSoup(t, poll, link); len(result.ShutOut) > 0 {
+			t.Errorf("the result warns: %v", result.ShutOut)
+		}
+	})
+	t.Run("a later change is not called uncounted", func(t *testing.T) {
+		_, ballot := hold(t)
+		device, page, link := goOn(t, ballot)
+		page.do(chromedp.Navigate("about:blank"))
+		_, err := m.chair.ChangeLast(t.Context(), ballot)
+		must(t, err)
+		link.set("GetReceipt", nil)
+		device.open(t, phone, ballot.Link).await("h1", "A later ballot stands")
+	})
+}
+
 func TestAChangeAfterAnOlderOneElsewhereNeedsNoSecondClick(t *testing.T) {
 	inBrowser(t)
 	b, m, code := startBrowser(t), startNetwork(t, "toy", 3, 1).convene(t, 6), library.NewChangeCode()
@@ -147,5 +220,39 @@ func TestAChangeAfterAnOlderOneElsewhereNeedsNoSecondClick(t *testing.T) {
 	wasSent := func() bool { return slices.Contains(link.methods(), "cast") }
 	if eventually(func() bool { return wasSent() || strings.Contains(page.text("main"), "may be newer") }); !wasSent() {
 		t.Errorf("the voter's latest answers were not sent; the page says: %s", page.text("main"))
+	}
+}
+
+func TestAChangeThatIsCountedAfterAnOutageLeavesNoWarning(t *testing.T) {
+	inBrowser(t)
+	b, m, code := startBrowser(t), startNetwork(t, "toy", 3, 2).convene(t, 4), library.NewChangeCode()
+	poll, links, err := m.chair.Create(t.Context(), m.Treasury, changeableLunch(m.members))
+	must(t, err)
+	_, err = m.chair.Cast(t.Context(), library.Ballot{Link: links[0], Answers: [][]int{{0}}, Code: code})
+	must(t, err)
+	_, page, link := changeUnseen(t, b, newWire(t, m.gateway), links[0], code)
+	page.awaitNoticesTicket()
+	// Another voter goes on with a change, and thinks better of it.
+	keepersLink := newWire(t, m.gateway)
+	keepersLink.set("GetReceipt", loseRequest)
+	b.incognito(t, keepersLink.address).open(t, phone, links[1]).click("#go-on", "#keep")
+
+	m.close(poll)
+	resume := pause(t, m.Ledgers...)
+	link.set("GetReceipt", nil)
+	keepersLink.set("GetReceipt", nil)
+	time.Sleep(6 * time.Second) // past the close
+	resume()
+	page.await("h1", "Your vote was changed")
+	result, err := m.chair.Result(t.Context(), poll)
+	if must(t, err); len(result.ShutOut) > 0 {
+		t.Errorf("the result warns: %v", result.ShutOut)
+	}
+}
+
+func (page *tab) awaitNoticesTicket() {
+	page.t.Helper()
+	if !eventually(func() bool { return strings.Contains(page.stored(), `tickets\":[\"`) }) {
+		page.t.Fatal("the notice got no ticket")
 	}
 }

@@ -46,7 +46,7 @@ export async function makeChangeOfLast(network, { giveNotice, isLater }, { poll,
     const sinceMs = beganMs ?? (isSame ? kept.beganMs : undefined) ?? calledMs;
     /** Nobody chooses twice in an instant, and gateways cannot tell the time more closely. @param {Receipt} last */
     const isNewer = async (last) => Math.abs(Date.now() - sinceMs) >= noticeAfterMs && isLater(last.countedMs, sinceMs, waiting.signal);
-    const parent = replaceable(network, poll, { serial: poll.checkPass(pass).serial, isNewer }, { signal: waiting.signal, onRetry });
+    const parent = replaceable(network, poll, { serial: poll.checkPass(pass).serial, isNewer }, { signal: waiting.signal, onRetry, needsNoWarning: () => true });
     const isSlow = await Promise.race([parent.then(() => false, () => false), pause(kept ? 0 : noticeAfterMs, waiting.signal).then(() => true)]);
     if (isSlow || kept) {
       const { stub, withdrawal, digest } = again ?? (await makeNotice());

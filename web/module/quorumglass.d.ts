@@ -24,6 +24,8 @@ export type ConnectOptions = Retrying & {
 
 /** A call that needs a gateway retries until it has an answer or its signal aborts. */
 export interface Retrying {
+  /** A look-up of a ballot that fails at a close makes the result warn of a voter who may have wanted to change it, unless this returns true. */
+  needsNoWarning?(): boolean;
   signal?: AbortSignal;
   /** Called for each failure once every gateway has been tried. */
   onRetry?(why: Refusal): void;

@@ -8,7 +8,7 @@ import { read, WitnessWait } from "./read.js";
  * genesis knows by different keys, since another address may be a second name, but only for some seconds. Where those two
  * do not agree on the best, lone(answer) may throw.
  */
-export async function readBest({ gateways, keys, link }, ask, compare, { signal, onRetry, onLoneWord } = {}, lone) {
+export async function readBest({ gateways, keys, link }, ask, compare, { signal, onRetry, onLoneWord, needsNoWarning } = {}, lone) {
   const done = new AbortController();
   const [asked, answers, refusals] = [[...new Set(gateways)], [], []];
   const keyOf = ({ gateway }) => keys.get(gateway);
@@ -24,7 +24,7 @@ export async function readBest({ gateways, keys, link }, ask, compare, { signal,
   };
   // A quick refusal must not beat an answer that is on its way over a slow link.
   const onBytes = (size, now) => answers.length === 0 && wait.hear(size, now);
-  const options = { signal: signal ? AbortSignal.any([signal, done.signal]) : done.signal, onRetry, onBytes };
+  const options = { signal: signal ? AbortSignal.any([signal, done.signal]) : done.signal, onRetry, onBytes, needsNoWarning };
   const hear = async (gateway) => {
     try {
       answers.push({ gateway, value: await read([gateway], link, ask, options) });

@@ -156,6 +156,7 @@ export const isGood = (kind) => kind === "counted" || kind === "found";
 
 /** If this is not the ballot of the voter's latest answers, the kind is "used", "replaced", "unchanged" or "unsent".
  * It is "stands" if it is too late to begin a change, and "earlier" if the reader may be another voter.
+ * It is "outdated" if it was counted after a change that this device lost.
  * It is "relinked" if a link that this one replaced cast it, and "withdrawn" if this link can no longer change it. */
 export function receipt(kind, poll, { serial, turn, countedMs, fingerprint: hex, file }, { offer, isInHall }) {
   const save = () => saveReceipt(poll, { serial, turn, file });

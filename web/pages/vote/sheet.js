@@ -6,7 +6,7 @@ import { newDraft } from "../form/form.js";
 /** @import { Poll, Receipt } from "../../module/quorumglass.js" */
 /**
  * @typedef {{turn: number, code: string, castMs?: number, notice?: import("../../module/quorumglass.js").Notice}} Unseen is a change of a ballot that has yet to come. It has a time while it is cast, and may then replace no ballot that is counted after that.
- * @typedef {{turn?: number, draft?: object[], isTouched?: boolean, unseen?: Unseen}} State
+ * @typedef {{turn?: number, draft?: object[], isTouched?: boolean, unseen?: Unseen, doubt?: string}} State
  */
 
 export class Sheet {
@@ -18,8 +18,8 @@ export class Sheet {
   /** @param {import("./storage.js").Drawer} drawer */
   constructor(drawer) {
     this.#drawer = drawer;
-    const { turn, draft, isTouched, unseen } = drawer.readSheet() ?? {};
-    this.#state = { turn, draft, isTouched, unseen };
+    const { turn, draft, isTouched, unseen, doubt } = drawer.readSheet() ?? {};
+    this.#state = { turn, draft, isTouched, unseen, doubt };
   }
 
   /** The form edits it in place. */
@@ -31,6 +31,16 @@ export class Sheet {
     return this.#state.unseen;
   }
 
+  /** Why answers that were cast as a change are under review again: "overtaken" or "first". */
+  get doubt() {
+    return this.#state.doubt;
+  }
+
+  /** @param {string} [doubt] */
+  keepDoubt(doubt) {
+    this.#write({ ...this.#state, doubt });
+  }
+
   /** @param {Unseen} [unseen] */
   keepUnseen(unseen) {
     this.#write({ ...this.#state, unseen });
@@ -40,6 +50,7 @@ export class Sheet {
   castUnseen({ changes }) {
     this.keepUnseen(this.unseen && { ...this.unseen, castMs: Date.now() });
     this.#drawer?.writeBegun(changes + 1);
+    this.#drawer?.writeClick("unseen", this.unseen?.castMs);
   }
 
   /** Keeps a change's answers for a link that has not voted. */
@@ -59,7 +70,7 @@ export class Sheet {
 
   /** Carries on with the draft, if there is one. @type {(poll: Poll, turn: number) => void} */
   begin(poll, turn) {
-    this.#write({ turn, draft: this.draft ?? newDraft(poll), isTouched: Boolean(this.draft) && this.isTouched, unseen: this.unseen });
+    this.#write({ turn, draft: this.draft ?? newDraft(poll), isTouched: Boolean(this.draft) && this.isTouched, unseen: this.unseen, doubt: this.doubt });
   }
 
   /** @param {Poll} poll */
@@ -75,7 +86,8 @@ export class Sheet {
 
   /** Gives the answers up to a ballot. What it returns takes them back. */
   handIn() {
-    const before = { ...this.#state, unseen: undefined };
+    const before = { ...this.#state, unseen: undefined, doubt: undefined };
+    this.#drawer?.writeClick("unseen", undefined);
     this.#write({});
     this.#drawer?.writeBegun(before.turn || undefined);
     return () => this.#write(before);
@@ -95,11 +107,22 @@ export class Sheet {
   abandon() {
     this.#write({});
     this.#drawer?.writeBegun(undefined);
+    this.#drawer?.writeClick("unseen", undefined);
   }
 
   /** Whether this device has begun a change that a receipt does not show. @param {Receipt} receipt */
   hasChangeAfter({ turn = 0 }) {
     return (this.#drawer?.readBegun() ?? 0) > turn;
+  }
+
+  /** Whether the voter has chosen, in any tab, to keep their vote since this one cast its change. */
+  get isCalledOff() {
+    return (this.#drawer?.readClick("kept") ?? 0) >= (this.unseen?.castMs ?? Infinity);
+  }
+
+  /** Whether a receipt's ballot was counted after this device cast a change that had no ballot. @param {Receipt} receipt */
+  isOutdatedBy({ countedMs }) {
+    return countedMs > (this.#drawer?.readClick("unseen") || Infinity);
   }
 
   /** Says why a receipt is not that of the voter's latest answers, unless it is. @param {Receipt} receipt */

@@ -208,6 +208,15 @@ export class Drawer {
     store("localStorage", `${this.#key}/begun`, turn);
   }
 
+  /** When, by this device's clock, the voter last cast a change of an unseen ballot ("unseen"), or chose to keep their vote ("kept"). */
+  readClick(name) {
+    return Number(attempt(() => localStorage.getItem(`${this.#key}/${name}`)));
+  }
+
+  writeClick(name, ms) {
+    store("localStorage", `${this.#key}/${name}`, ms);
+  }
+
   /** The receipt of a change that was made elsewhere, which the network may cease to show. */
   readLater() {
     return attempt(() => JSON.parse(localStorage.getItem(`${this.#key}/later`)));
