@@ -79,7 +79,7 @@ func whileStopped(ctx context.Context, network *devnet.Network, do func(dir stri
 	for _, node := range network.Ledgers {
 		err = errors.Join(err, do(node.KeysDir), do(node.DataDir), do(node.BoxDir))
 	}
-	for _, node := range network.Operators {
+	for _, node := range slices.Concat(network.Operators, network.Gateways) {
 		err = errors.Join(err, do(node.KeysDir))
 	}
 	return errors.Join(err, network.Start(ctx))

@@ -268,7 +268,11 @@ func (n *Network) Operator(identity []byte) *Node {
 // Start starts every node, and returns once the boxes and gateways answer and all the
 // operators are registered. After an error, call Stop.
 func (n *Network) Start(ctx context.Context) error {
-	if err := each(n.Ledgers, (*Node).Start); err != nil {
+	first := n.Ledgers
+	if _, err := os.Stat(n.Ledgers[0].LogPath); err == nil { // a ledger that has run before waits for its witnesses
+		first = slices.Concat(n.Gateways, n.Ledgers)
+	}
+	if err := each(first, (*Node).Start); err != nil {
 		return err
 	}
 	if err := n.AwaitLedger(ctx, 0); err != nil {
