@@ -18,6 +18,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/console"
+	"github.com/quorumglass/quorumglass/internal/organiser/outbox"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/post"
 	"github.com/quorumglass/quorumglass/internal/organiser/vault"
@@ -118,7 +119,7 @@ func (d *demo) furnish(ctx context.Context, desk *organiser.Desk, smtpPort int) 
 	if _, err := desk.NewDraft(sampleDraft); err != nil {
 		return err
 	}
-	return desk.SetMail(organiser.Mail{Server: post.Server{Host: "127.0.0.1", Port: smtpPort, From: "Quorumglass demo <polls@demo.example>"}, PerMinute: 1200})
+	return desk.Outbox.SetMail(outbox.Mail{Server: post.Server{Host: "127.0.0.1", Port: smtpPort, From: "Quorumglass demo <polls@demo.example>"}, PerMinute: 1200})
 }
 
 // voteAsMembers gives random answers. A member who fails only lowers the turnout.

@@ -14,8 +14,10 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/organiser/outbox"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -119,7 +121,7 @@ func TestANamesakeIsAskedAbout(t *testing.T) {
 
 func TestAnAccountGetsNoSecondNumberWhileItsVoteCounts(t *testing.T) {
 	inClub(t, func(o *office, _ *bubble.Network) {
-		front, door, link := o.makeRollCalmly(), o.doorTo(o.path), o.link(0)
+		front, door, link := o.makeRollCalmly(), o.doorTo(o.db.Path()), o.link(0)
 		o.admits(door, visitor("ann", "ann@example.org"), 0)
 		o.id = o.motion(front)
 		o.must(o.launching(o.Context()))
@@ -138,7 +140,7 @@ func TestAnAccountGetsNoSecondNumberWhileItsVoteCounts(t *testing.T) {
 func TestAnEmptiedAddressGetsNoNewLink(t *testing.T) {
 	inClub(t, func(o *office, _ *bubble.Network) {
 		o.must(o.Replace(o.Context(), o.makeRollCalmly(), 0, ""))
-		if ann, err := getVoter(o.db, o.id, 0); err != nil || ann.Email != "" || ann.Generation != 1 {
+		if ann, err := o.db.Voters.Get(o.id, 0); err != nil || ann.Email != "" || ann.Generation != 1 {
 			o.Errorf("she is %+v: %v", ann, err)
 		}
 	})
@@ -200,10 +202,10 @@ func TestAnInvitationToRankSaysThatRankingsArePublished(t *testing.T) {
 		o.open()
 		i, err := o.issuer(o.id)
 		o.must(err)
-		ann, err := getVoter(o.db, o.id, 0)
+		ann, err := o.db.Voters.Get(o.id, 0)
 		var letter strings.Builder
 		o.must(errors.Join(err, o.WriteLetters(&letter, o.id, []Voter{ann})))
-		m := i.message(1, invitation, ann)
+		m := outbox.Compose(i.Poll, i.links, store.Waiting{ID: 1, Kind: store.KindInvitation}, ann)
 		for _, text := range []string{m.Body, m.HTML, letter.String()} {
 			if strings.Contains(text, "only the totals") || !strings.Contains(text, "ranking is published") {
 				o.Error(text)
@@ -250,8 +252,8 @@ func TestAnUpdateMarksThoseWhoLeftInVersion3(t *testing.T) {
 		o.must(o.Amend(ctx, front, rollchange.Request{IsWhole: true, Join: roll.Roll{{Email: "ann@example.org", Weight: 1}, {Email: "bo@example.org", Weight: 1}}}))
 		o.id = o.motion(front)
 		o.must(o.launching(ctx))
-		if o.await(isOpen); o.poll().job.Voters() != 2 {
-			o.Errorf("the poll's roll is %v", o.poll().job.Roll)
+		if o.await(isOpen); o.poll().Job.Voters() != 2 {
+			o.Errorf("the poll's roll is %v", o.poll().Job.Roll)
 		}
 	})
 }
@@ -263,10 +265,10 @@ func TestAMotionsListStandsThoughVersion3ChangedTheRoll(t *testing.T) {
 		o.must(o.launching(ctx))
 		o.must(o.voteIn(o.await(isOpen).Number, link))
 		o.must(o.CloseNow(ctx, o.id))
-		o.await(func(Status) bool { return o.poll().isOver() })
+		o.await(func(Status) bool { return o.poll().IsOver() })
 		o.must(errors.Join(o.AmendMember(ctx, front, 0, nil), o.adding("Di", "")))
-		_, err := o.db.Exec("DELETE FROM history")
-		o.must(errors.Join(err, o.set(front, func(p *Poll) { p.Standing.HistoryFrom = nil })))
+		_, err := o.db.TestingOnlyDB().Exec("DELETE FROM history")
+		o.must(errors.Join(err, o.db.Set(front, func(p *Poll) { p.Standing.HistoryFrom = nil })))
 		voters, err := o.Voters(o.id, "all", "")
 		if o.must(err); len(voters) != 3 || !voters[0].Voted || voters[2].Name != "Cy Lée" {
 			o.Errorf("%+v", voters)
@@ -327,7 +329,7 @@ func TestPublicTurnoutLeavesOutThoseWhomVersion3Removed(t *testing.T) {
 			o.must(err)
 			before := balance()
 			o.must(errors.Join(o.Launch(o.Context(), o.id, review.Price), o.Refresh(o.Context(), o.id)))
-			if job, paid := o.poll().job, before-balance(); job.Voters() != 2 || job.Spec().RollRevision != 2 || paid > review.Price {
+			if job, paid := o.poll().Job, before-balance(); job.Voters() != 2 || job.Spec().RollRevision != 2 || paid > review.Price {
 				o.Errorf("the poll's roll is %v, and %d was paid for a price of %d", job.Roll, paid, review.Price)
 			}
 		}
@@ -343,10 +345,10 @@ func (o *office) wantListWithoutAReturner(replacements int) {
 	o.removeAsVersion3(front, "bo@example.org")
 	o.openMotionWith(front, 0)
 	o.must(o.CloseNow(o.Context(), o.id))
-	o.await(func(Status) bool { return o.poll().isOver() })
+	o.await(func(Status) bool { return o.poll().IsOver() })
 	o.must(o.AddVoter(o.Context(), front, member("Bo", "bo@example.org")))
-	_, err := o.db.Exec("DELETE FROM history")
-	o.must(errors.Join(err, o.set(front, func(p *Poll) { p.Standing.HistoryFrom = nil })))
+	_, err := o.db.TestingOnlyDB().Exec("DELETE FROM history")
+	o.must(errors.Join(err, o.db.Set(front, func(p *Poll) { p.Standing.HistoryFrom = nil })))
 	if voters, err := o.Voters(o.id, "all", ""); err != nil || len(voters) != 2 || voters[1].Name != "Cy Lée" {
 		o.Errorf("%+v, %v", voters, err)
 	}
@@ -368,10 +370,10 @@ func TestACopyThatMissedTheMarksStillListsVersion3sLeavers(t *testing.T) {
 		front := o.makeRollCalmly()
 		o.openMotionWith(front, 0)
 		o.must(o.CloseNow(o.Context(), o.id))
-		o.await(func(Status) bool { return o.poll().isOver() })
+		o.await(func(Status) bool { return o.poll().IsOver() })
 		o.removeAsVersion3(front, "bo@example.org")
 		o.stop()
-		o.must(o.set(front, func(p *Poll) { p.Standing.LeaversDated = false }))
+		o.must(o.db.Set(front, func(p *Poll) { p.Standing.LeaversDated = false }))
 		old := o.elsewhere()
 		o.must(errors.Join(o.Launch(o.Context(), o.motion(front), funds), old.Refresh(o.Context(), front)))
 		if voters, err := old.Voters(o.id, "all", ""); len(voters) != 3 {

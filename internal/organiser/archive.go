@@ -2,7 +2,6 @@ package organiser
 
 import (
 	"archive/zip"
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/organiser/backup"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
 
@@ -30,10 +30,10 @@ func archivePrefix(p *Poll) string { return fmt.Sprintf("poll-%d-", p.Number) }
 
 // saveArchive adds what the network has to what was saved before.
 func (d *Desk) saveArchive(ctx context.Context, c *client.Client, p *Poll, archive *Archive) error {
-	if archive.lacksRelease() && client.Outlived(c.Genesis(), p.job) {
+	if archive.LacksRelease() && client.Outlived(c.Genesis(), p.Job) {
 		return d.joinRelease(ctx, c, p, archive)
 	}
-	dir := d.archivesDir()
+	dir := d.archives.Dir()
 	if err := durable.MkdirAll(dir); err != nil {
 		return err
 	}
@@ -41,7 +41,7 @@ func (d *Desk) saveArchive(ctx context.Context, c *client.Client, p *Poll, archi
 	fetched, joined := stem+".zip.part", stem+".zip.joined"
 	defer os.Remove(fetched)
 	defer os.Remove(joined)
-	err := writeSynced(fetched, func(w io.Writer) error {
+	err := backup.WriteSynced(fetched, func(w io.Writer) error {
 		_, err := audit.Export(ctx, c, p.Number, w, audit.Options{})
 		return err
 	})
@@ -65,7 +65,7 @@ func (d *Desk) saveArchive(ctx context.Context, c *client.Client, p *Poll, archi
 		}
 		if kept := partsBeyond(earlier, fresh); len(kept) > 0 {
 			best, parts = joined, joinParts(fresh.File, kept)
-			err = writeSynced(joined, func(w io.Writer) error { return writeParts(w, parts) })
+			err = backup.WriteSynced(joined, func(w io.Writer) error { return writeParts(w, parts) })
 		}
 		earlier.Close() // Windows renames no file that is open
 	}
@@ -109,7 +109,7 @@ func AddRelease(ctx context.Context, c *client.Client, path string) error {
 	}
 	joined := path + ".joined"
 	defer os.Remove(joined)
-	err = writeSynced(joined, func(w io.Writer) error { return audit.WithRelease(ctx, c, &saved.Reader, w, audit.Options{}) })
+	err = backup.WriteSynced(joined, func(w io.Writer) error { return audit.WithRelease(ctx, c, &saved.Reader, w, audit.Options{}) })
 	saved.Close() // Windows renames no file that is open
 	if err != nil {
 		return err
@@ -237,13 +237,4 @@ func writeParts(w io.Writer, parts []*zip.File) error {
 		}
 	}
 	return archive.Close()
-}
-
-func writeSynced(path string, write func(io.Writer) error) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	buffered := bufio.NewWriterSize(file, 1<<20)
-	return errors.Join(write(buffered), buffered.Flush(), file.Sync(), file.Close())
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
 
 // archived runs each office's poll to its end, with one ballot, and leaves the desks stopped.
@@ -27,7 +28,7 @@ func archived(offices ...*office) {
 }
 
 func (o *office) poll() *Poll {
-	p, err := getPoll(o.db, o.id)
+	p, err := o.db.Polls.Get(o.id)
 	o.must(err)
 	return p
 }
@@ -40,7 +41,7 @@ func (o *office) contentsOf(path string) []byte {
 
 // keepFrom has the desk carry on from an earlier record of a poll's archive, as after a restore.
 func (o *office) keepFrom(earlier Archive) Archive {
-	o.must(o.set(o.id, func(p *Poll) { p.Archive = earlier }))
+	o.must(o.db.Set(o.id, func(p *Poll) { p.Archive = earlier }))
 	for range 2 { // it saves, and then audits
 		o.keep(o.Context(), o.poll())
 	}
@@ -106,7 +107,7 @@ func TestAnArchiveIsNeverLostToAnother(t *testing.T) {
 	o.must(os.WriteFile(path, whole, 0o600))
 	o.config.Client = other.config.Client
 	for _, hasResult := range []bool{true, false} {
-		o.must(o.set(o.id, func(p *Poll) { p.HasResult = hasResult }))
+		o.must(o.db.Set(o.id, func(p *Poll) { p.HasResult = hasResult }))
 		got := o.keepFrom(Archive{Path: path, Missing: 1, Audit: audit.Unavailable})
 		if got.Path != path || o.poll().HasResult != hasResult || !strings.Contains(got.Trouble, "network's poll 1") || !bytes.Equal(o.contentsOf(path), whole) {
 			t.Errorf("the other poll was taken for this one: %+v", got)
@@ -120,8 +121,8 @@ func TestALostPollsCancelSparesTheNextOfItsNumber(t *testing.T) {
 	o.open()
 	o.stop()
 	lost := o.poll()
-	lost.ID, lost.Roll = "lost", Roll{Registrar: make([]byte, len(lost.Registrar))}
-	o.must(putPoll(o.db, lost))
+	lost.ID, lost.Roll = "lost", store.Roll{Registrar: make([]byte, len(lost.Registrar))}
+	o.must(o.db.Polls.Put(lost))
 	o.refused(o.Cancel(t.Context(), lost.ID), "does not take links")
 	o.must(o.vote(o.link(0)))
 }
@@ -132,9 +133,9 @@ func TestALostPollIsNotTakenForTheNextOfItsRegistrar(t *testing.T) {
 	o, _ := newLoneOffice(t)
 	o.open()
 	o.stop()
-	o.must(o.set(o.id, func(p *Poll) {
-		p.job.Spec().ClosesMs--
-		o.must(p.setJob(p.job))
+	o.must(o.db.Set(o.id, func(p *Poll) {
+		p.Job.Spec().ClosesMs--
+		o.must(p.SetJob(p.Job))
 	}))
 	o.refused(o.Refresh(t.Context(), o.id), "is now another")
 }
@@ -156,7 +157,7 @@ func TestALateCountTakesNoProofFromASavedResult(t *testing.T) {
 	proved, archive := saved(), o.poll().Archive
 	o.gone.Store(new("GetSlices"))
 	afterTheRetention := func(change func(*Poll)) {
-		o.must(o.set(o.id, change))
+		o.must(o.db.Set(o.id, change))
 		visitAtAnotherTime(t, o, network, network.Genesis.Retention()+time.Hour, (*Desk).keep)
 	}
 	lackACount := func(p *Poll) { p.Notes = -1 }

@@ -62,7 +62,7 @@ func TestNoBackupOrRestoreLosesTheOnlyArchive(t *testing.T) {
 			{"a store that was copied alone", func() {
 				old := o.folder()
 				o.moveTo(func(from, to string) error { return os.CopyFS(to, os.DirFS(from)) })
-				o.must(os.RemoveAll(o.archivesDir()))
+				o.must(os.RemoveAll(o.archives.Dir()))
 				o.keep(o.Context(), o.poll())
 				o.must(os.RemoveAll(old))
 			}},
@@ -72,7 +72,7 @@ func TestNoBackupOrRestoreLosesTheOnlyArchive(t *testing.T) {
 				clear(changed[len(changed)/2:][:1000])
 				restoreOver(changed)
 			}},
-			{"a link that dangles", func() { o.must(os.Symlink("unplugged", o.inArchives("old.zip"))) }},
+			{"a link that dangles", func() { o.must(os.Symlink("unplugged", filepath.Join(o.archives.Dir(), "old.zip"))) }},
 			{"a backup from before the close", func() { o.restoreFrom(early.Bytes()) }},
 		} {
 			c.do()

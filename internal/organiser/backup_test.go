@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/quorumglass/quorumglass/internal/organiser/vault"
@@ -86,7 +87,7 @@ func TestAConsoleWhoseKeyIsElsewhereSaysSo(t *testing.T) {
 	o := oldOffice{&office{T: t}, unpack(t, "2.1")}
 	o.openConsole("console")
 	o.must(o.Close())
-	_, err := Open(Config{Path: o.path, Keys: vault.Keeper{Store: noKeyStore{}}.Key})
+	_, err := Open(Config{Path: o.db.Path(), Keys: vault.Keeper{Store: noKeyStore{}}.Key})
 	o.refused(err, "On another computer, restore a backup")
 	o.openConsole("console")
 	o.wantConsole()
@@ -100,7 +101,7 @@ func TestADeletedRollIsGoneFromTheDiskWhileTheStoreIsOpen(t *testing.T) {
 	o.must(o.Cancel(t.Context(), o.id))
 	o.await(func(s Status) bool { return s.Stage == Failed })
 	o.stop()
-	dir, domain := filepath.Dir(o.path), []byte("@example.org")
+	dir, domain := filepath.Dir(o.db.Path()), []byte("@example.org")
 	if len(o.filesWith(dir, domain)) == 0 {
 		t.Fatal("the roll is in no file to begin with")
 	}
@@ -114,7 +115,7 @@ func TestABackupCannotAskForMoreWorkThanAConsoleGives(t *testing.T) {
 	t.Parallel()
 	o, backup := emptyConsole(t)
 	_, err := o.Restore(bytes.NewReader(bytes.Replace(backup, []byte(" 4\n"), []byte(" 19\n"), 1)), typing(passphrase))
-	if !errors.Is(err, errNotABackup) {
+	if !strings.Contains(Explain(err), "is not a backup of a Quorumglass console") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -142,13 +143,13 @@ func FuzzBackup(f *testing.F) {
 	f.Add(encrypted)
 	f.Add(plain)
 	f.Fuzz(func(t *testing.T, file []byte) {
-		before, _ := d.polls()
+		before, _ := d.db.Polls.All()
 		_, refusal := d.Restore(bytes.NewReader(file), typing(passphrase))
-		after, err := d.polls()
+		after, err := d.db.Polls.All()
 		if err != nil || (refusal != nil && len(after) != len(before)) {
 			t.Fatalf("after a restore that gave %v, %d polls have become %d: %v", refusal, len(before), len(after), err)
 		}
-		saved, _ := filepath.Glob(filepath.Join(filepath.Dir(d.path), "before-restore-*"))
+		saved, _ := filepath.Glob(filepath.Join(filepath.Dir(d.db.Path()), "before-restore-*"))
 		for _, path := range saved {
 			os.Remove(path)
 		}

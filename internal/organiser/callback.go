@@ -4,20 +4,21 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"database/sql"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/net/callback"
+	"github.com/quorumglass/quorumglass/internal/organiser/outbox"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
 
 // Callback returns the server that is told when a poll ends. Its URL is empty if there is none.
-func (d *Desk) Callback() (callback.Receiver, error) { return getReceiver(d.db) }
+func (d *Desk) Callback() (callback.Receiver, error) { return getReceiver(d.db.Tables) }
 
-func getReceiver(s source) (r callback.Receiver, err error) {
-	err = getSetting(s, "callback", &r)
+func getReceiver(tx *store.Tables) (r callback.Receiver, err error) {
+	err = tx.Settings.Get("callback", &r)
 	return r, err
 }
 
@@ -28,22 +29,22 @@ func (d *Desk) SetCallback(url string) error {
 	if err != nil {
 		return err
 	}
-	return d.transact(func(tx *sql.Tx) error {
+	return d.db.Transact(func(tx *store.Tables) error {
 		receiver, err := getReceiver(tx)
-		polls, pollsErr := queryPolls(tx, "")
+		polls, pollsErr := tx.Polls.All()
 		if err := errors.Join(err, pollsErr); err != nil {
 			return err
 		}
 		for _, p := range polls {
-			if receiver.URL == "" && p.job.GetStage().Final() {
-				p.Called = callback.EndingOf(c, p.job).ID()
+			if receiver.URL == "" && p.Job.GetStage().Final() {
+				p.Called = callback.EndingOf(c, p.Job).ID()
 			}
 			p.CallbackTrouble = ""
-			err = errors.Join(err, putPoll(tx, p))
+			err = errors.Join(err, tx.Polls.Put(p))
 		}
-		err = errors.Join(err, putSetting(tx, "callback-hold", callbackHold{}))
+		err = errors.Join(err, tx.Settings.Put("callback-hold", callbackHold{}))
 		if url == "" {
-			return errors.Join(err, putSetting(tx, "callback", callback.Receiver{}))
+			return errors.Join(err, tx.Settings.Put("callback", callback.Receiver{}))
 		}
 		if receiver.URL = url; receiver.Secret == "" {
 			key := make([]byte, 32)
@@ -53,18 +54,18 @@ func (d *Desk) SetCallback(url string) error {
 		if err := receiver.Check(); err != nil {
 			return Problem(sentence(err.Error()))
 		}
-		return errors.Join(err, putSetting(tx, "callback", receiver))
+		return errors.Join(err, tx.Settings.Put("callback", receiver))
 	})
 }
 
 // SetCallbackURL notes where the end of one of the register's polls is to be told.
 func (r *Register) SetCallbackURL(poll uint64, url string) error {
-	return r.set(fmt.Sprint(poll), func(p *Poll) { p.CallbackURL = url })
+	return r.db.Set(fmt.Sprint(poll), func(p *Poll) { p.CallbackURL = url })
 }
 
 // CallbackURL is empty if the poll was given none.
 func (r *Register) CallbackURL() (string, error) {
-	p, err := getPoll(r.db, r.ID)
+	p, err := r.db.Polls.Get(r.ID)
 	if err != nil {
 		return "", err
 	}
@@ -72,8 +73,8 @@ func (r *Register) CallbackURL() (string, error) {
 }
 
 // checkCalled keeps a poll from being deleted while a call is owed for it.
-func (p *Poll) checkCalled(s source) error {
-	receiver, err := getReceiver(s)
+func checkCalled(tx *store.Tables, p *Poll) error {
+	receiver, err := getReceiver(tx)
 	if err == nil && receiver.URL != "" && p.Number != 0 && !p.IsRoll && (p.Called == "" || p.CallbackTrouble != "") {
 		return Problem("Your server has not yet taken this poll's callback. Wait for that, or remove the callback under Settings.")
 	}
@@ -94,7 +95,7 @@ func holdAfter(err error) callbackHold {
 		return callbackHold{Gone: true, Why: err.Error() + ". Save the callback again under Settings to go on."}
 	case wait > 0:
 		until := time.Now().Add(wait)
-		return callbackHold{Until: until, Why: fmt.Sprintf("%v, and asked for no call before %s.", err, until.Format(dateFormat))}
+		return callbackHold{Until: until, Why: fmt.Sprintf("%v, and asked for no call before %s.", err, until.Format(outbox.DateFormat))}
 	}
 	return callbackHold{}
 }
@@ -116,11 +117,11 @@ type caller struct {
 
 func (c *caller) call(ctx context.Context, p *Poll) {
 	network, err := c.desk.connect()
-	isInDoubt := p.isLost() && p.Trouble != "" // the log may have kept another end
-	if err != nil || p.IsRoll || !p.job.GetStage().Final() || isInDoubt {
+	isInDoubt := p.IsLost() && p.Trouble != "" // the log may have kept another end
+	if err != nil || p.IsRoll || !p.Job.GetStage().Final() || isInDoubt {
 		return
 	}
-	ending := callback.EndingOf(network, p.job)
+	ending := callback.EndingOf(network, p.Job)
 	if p.Called == ending.ID() {
 		return
 	}
@@ -132,21 +133,21 @@ func (c *caller) call(ctx context.Context, p *Poll) {
 		return
 	}
 	var hold callbackHold
-	if getSetting(c.desk.db, "callback-hold", &hold) == nil && hold.holds() {
-		c.desk.set(p.ID, func(p *Poll) { p.CallbackTrouble = hold.Why }) // or else the next visit does
+	if c.desk.db.Settings.Get("callback-hold", &hold) == nil && hold.holds() {
+		c.desk.db.Set(p.ID, func(p *Poll) { p.CallbackTrouble = hold.Why }) // or else the next visit does
 		return
 	}
 	err = receiver.Try(ctx, ending)
 	c.tries[p.ID]++
 	c.tried.note(p.ID)
-	c.desk.change(p.ID, func(tx *sql.Tx, p *Poll) error { // if this fails, the call is made again
+	c.desk.db.Change(p.ID, func(tx *store.Tables, p *Poll) error { // if this fails, the call is made again
 		now, unread := getReceiver(tx)
 		if err == nil {
 			p.Called, p.CallbackTrouble = ending.ID(), ""
 		} else if ctx.Err() == nil && now == receiver {
 			hold := holdAfter(err)
 			p.CallbackTrouble = cmp.Or(hold.Why, err.Error()+".")
-			return putSetting(tx, "callback-hold", hold)
+			return tx.Settings.Put("callback-hold", hold)
 		}
 		return unread
 	})

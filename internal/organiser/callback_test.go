@@ -42,7 +42,7 @@ func calledUntilTaken(o *office) {
 
 	o.must(o.SetCallback(moved.URL))
 	answer := moved.Await(want)
-	_, err := o.db.Exec("PRAGMA query_only = ON")
+	_, err := o.db.TestingOnlyDB().Exec("PRAGMA query_only = ON")
 	o.must(err)
 	answer(http.StatusOK) // which the desk cannot note
 	o.restart()
@@ -102,7 +102,7 @@ func calledDespiteTrouble(o *office) {
 	for o.poll().Stage() != Failed {
 		o.must(o.Refresh(o.Context(), o.id))
 	}
-	o.must(o.set(o.id, func(p *Poll) { p.Trouble = "It is gone." }))
+	o.must(o.db.Set(o.id, func(p *Poll) { p.Trouble = "It is gone." }))
 	var calling sync.WaitGroup
 	defer calling.Wait()
 	calling.Go(func() { (&caller{desk: o.Desk}).call(o.Context(), o.poll()) })

@@ -1,7 +1,6 @@
 package organiser
 
 import (
-	"database/sql"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -13,6 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
 
 // onCarriedPoll gives a test the desk of an open poll that version 2.1 made, on its upgraded network. Only such a poll
@@ -31,8 +31,8 @@ func onCarriedPoll(t *testing.T, test func(*testing.T, *office, *devnet.Network)
 		o.Desk, err = Open(Config{Keys: testKeys, Path: filepath.Join(t.TempDir(), "desk.sqlite"), Client: c})
 		o.must(err)
 		defer o.Close()
-		o.must(o.transact(func(tx *sql.Tx) error {
-			return putSetting(tx, "network", membership{Genesis: n.Genesis.Marshal(), Seed: n.Treasury.Seed(), Gateways: network.GatewayURLs()})
+		o.must(o.db.Transact(func(tx *store.Tables) error {
+			return tx.Settings.Put("network", membership{Genesis: n.Genesis.Marshal(), Seed: n.Treasury.Seed(), Gateways: network.GatewayURLs()})
 		}))
 		o.id, err = o.NewDraft(draft("1h"))
 		o.must(err)
@@ -40,9 +40,9 @@ func onCarriedPoll(t *testing.T, test func(*testing.T, *office, *devnet.Network)
 		for i := range voters {
 			voters[i] = roll.Voter{Email: address(i), Weight: 1}
 		}
-		o.must(o.change(o.id, func(tx *sql.Tx, p *Poll) error {
+		o.must(o.db.Change(o.id, func(tx *store.Tables, p *Poll) error {
 			p.Number, p.Registrar = poll.ID, n.Treasury.Seed()
-			return p.enrol(tx, rollchange.Numbered(voters, 0, nil))
+			return tx.Members.Enrol(p, rollchange.Numbered(voters, 0, nil))
 		}))
 		o.must(o.Refresh(t.Context(), o.id))
 		test(t, o, network)

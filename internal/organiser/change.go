@@ -3,8 +3,6 @@ package organiser
 import (
 	"context"
 	"crypto/ed25519"
-	"database/sql"
-	"math"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
@@ -60,20 +58,4 @@ func (d *Desk) payer() (ed25519.PrivateKey, error) {
 	}
 	_, key, err := d.account()
 	return key, err
-}
-
-// earlierLink takes the place of the voter number in the messages that were meant for a link before the present one.
-const earlierLink = math.MaxUint32
-
-// renew gives a member this address and generation, unless they have as late a link.
-func (p *Poll) renew(tx *sql.Tx, v Member) error {
-	updated, err := tx.Exec("UPDATE members SET email = ?1, generation = ?2 WHERE roll = ?3 AND id = ?4 AND generation < ?2", v.Email, v.Generation, p.rollID, v.ID)
-	if err != nil {
-		return err
-	}
-	if members, err := updated.RowsAffected(); members == 0 {
-		return err
-	}
-	_, err = tx.Exec("UPDATE messages SET serial = ? WHERE poll = ? AND voter = ?", uint32(earlierLink), p.ID, v.ID)
-	return err
 }

@@ -2,21 +2,21 @@ package organiser
 
 import (
 	"bytes"
-	"database/sql"
 	"encoding/csv"
 	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
 
 // Copy makes a draft with a poll's questions, wording and voters.
 func (d *Desk) Copy(id string) (string, error) {
 	copied := newPoll(plan.Poll{})
 	d.newDrafts.Store(copied.ID, nil)
-	return copied.ID, d.transact(func(tx *sql.Tx) error {
-		p, err := getPoll(tx, id)
+	return copied.ID, d.db.Transact(func(tx *store.Tables) error {
+		p, err := tx.Polls.Get(id)
 		if err != nil {
 			return err
 		}
@@ -24,36 +24,36 @@ func (d *Desk) Copy(id string) (string, error) {
 			copied = newRoll(copied.ID, p.Plan)
 		} else if p.Standing != nil {
 			copied.Plan, copied.Wording, copied.Roll, copied.InMeeting = p.Plan, p.Wording, p.Roll, p.InMeeting
-			return putPoll(tx, copied)
+			return tx.Polls.Put(copied)
 		}
-		voters, err := p.holders(tx, "AND weight > 0")
+		voters, err := tx.Members.List(p, store.Present)
 		if err != nil {
 			return err
 		}
-		file, err := getFile(tx, id, rollFile)
+		file, err := tx.Files.Get(id, store.RollFile)
 		if err != nil {
 			return err
 		}
 		copied.Plan, copied.Reading, copied.Wording = p.Plan, p.Reading, p.Wording
 		copied.Plan.Title += " (copy)"
-		if p.job.Spec() != nil && p.IsRoll {
+		if p.Job.Spec() != nil && p.IsRoll {
 			copied.Notice = "This will be a new roll, with new links. Check its members before you make it."
-		} else if p.job.Spec() != nil && !d.knowsEveryLink(p, voters) {
+		} else if p.Job.Spec() != nil && !d.knowsEveryLink(p, voters) {
 			copied.Notice = "In the poll that this is a copy of, voters were added or links replaced that this console does not know of. Check the list of voters before you launch."
 		}
-		if p.hasOutgrownItsFile(voters) {
-			file, copied.Reading = asFile(p.WithRecalled(voters), p.form(), p.Reading.Layout)
+		if hasOutgrownItsFile(p, voters) {
+			file, copied.Reading = asFile(p.WithRecalled(voters), p.Form(), p.Reading.Layout)
 		}
-		if err := putPoll(tx, copied); err != nil || file == nil {
+		if err := tx.Polls.Put(copied); err != nil || file == nil {
 			return err
 		}
-		return putFile(tx, copied.ID, rollFile, file)
+		return tx.Files.Put(copied.ID, store.RollFile, file)
 	})
 }
 
 // knowsEveryLink is false if the network has counted more than this desk has given out, as after a restore.
 func (d *Desk) knowsEveryLink(p *Poll, voters []Member) bool {
-	public, last := p.CountIn(p.job), uint32(0)
+	public, last := p.CountIn(p.Job), uint32(0)
 	for _, v := range voters {
 		last = max(last, v.Serial)
 	}
@@ -61,9 +61,9 @@ func (d *Desk) knowsEveryLink(p *Poll, voters []Member) bool {
 }
 
 // hasOutgrownItsFile reports whether a voter was added, or a link replaced and so perhaps an address corrected.
-func (p *Poll) hasOutgrownItsFile(voters []Member) bool {
+func hasOutgrownItsFile(p *Poll, voters []Member) bool {
 	return len(p.Recalled)+len(p.Told)+len(p.Ledger.Told) > 0 || slices.ContainsFunc(voters, func(v Member) bool {
-		return v.Generation > 0 || int(v.Serial) >= len(voters) || v.ID >= p.job.Spec().GetRollSize()
+		return v.Generation > 0 || int(v.Serial) >= len(voters) || v.ID >= p.Job.Spec().GetRollSize()
 	})
 }
 

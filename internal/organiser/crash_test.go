@@ -8,13 +8,15 @@ import (
 	"testing"
 
 	"github.com/ncruces/go-sqlite3/vfs"
+
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
 
 // watched has, by folder, what to call before each change that SQLite makes to a file there.
 var watched sync.Map
 
 // watchFiles is for TestMain.
-func watchFiles() { vfs.Register(privateVFS, watchedFiles{vfs.Find(privateVFS).(vfs.VFSFilename)}) }
+func watchFiles() { vfs.Register(store.VFS, watchedFiles{vfs.Find(store.VFS).(vfs.VFSFilename)}) }
 
 type watchedFiles struct{ vfs.VFSFilename }
 

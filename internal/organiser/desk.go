@@ -2,6 +2,9 @@
 // console and for the command line. Keys, rolls and who was sent what stay in one
 // SQLite file on the organiser's computer. No server ever has them.
 //
+// This package talks to the network. Package store has that file, rollchange decides how a roll
+// may change, outbox sends the mail, and backup saves and restores everything.
+//
 // Every step that touches the network or a mail server is first written down, then
 // done in a way that may be repeated, and then ticked off. So after a crash
 // [Desk.Run] only has to carry on. An error is a [Problem] if a person can mend it.
@@ -11,16 +14,17 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"io"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"github.com/ncruces/go-sqlite3"
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/organiser/backup"
+	"github.com/quorumglass/quorumglass/internal/organiser/outbox"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 	"github.com/quorumglass/quorumglass/internal/organiser/vault"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/internal/sys/lockfile"
@@ -33,7 +37,9 @@ const (
 	longPatience = 2 * time.Minute
 	// pace is how often open polls, and the work that is due, are looked at.
 	pace = 2 * time.Second
-	// deferral comes before another try at what could not be had just now: a mailbox, or a part of an archive.
+	// freshFor is how long it counts as known who has voted.
+	freshFor = 30 * time.Second
+	// deferral comes before another try at a part of an archive that could not be had.
 	deferral = 5 * time.Minute
 )
 
@@ -42,7 +48,7 @@ type Config struct {
 	// Path is the SQLite file. Archives are saved beside it.
 	Path string
 	// Keys gives the key that seals the desk's secrets. If it is nil, the desk can store none.
-	Keys Keys
+	Keys store.Keys
 	// Render lays out a checked result, by file extension. If it is nil, no result or archive is kept.
 	// Its "json" must have "unproved" if the result is.
 	Render func(*observing.Result) (map[string][]byte, error)
@@ -51,13 +57,17 @@ type Config struct {
 	// the desk's own, and are not stored.
 	Client           *client.Client
 	Registrar, Payer ed25519.PrivateKey
-	Mail             *Mail
+	Mail             *outbox.Mail
 }
 
 // A Desk is safe for concurrent use.
 type Desk struct {
-	*store
-	config Config
+	Outbox *outbox.Outbox
+
+	db       *store.Store
+	archives *backup.Archives
+	backups  *backup.Console
+	config   Config
 	// leave ends this process's turn at the desk.
 	leave func()
 	// mirror, if set, copies an issuing elsewhere too, before the network hears of it.
@@ -77,27 +87,12 @@ type Desk struct {
 	newDrafts sync.Map
 	// archivesSought has the ids of the polls whose files were looked for since the desk was opened or restored.
 	archivesSought sync.Map
-	// filing is held while an archive is copied into the folder.
-	filing sync.Mutex
 	// witnessed has each poll's client.Roll as two gateways last gave it.
 	witnessed sync.Map
-	// unsavedTrouble has a poll's MailTrouble while the disk will not take that.
-	unsavedTrouble sync.Map
-	lookout        lookout
-	dialer         dialer
-	// mailDelay is a string that says why the sender is waiting, if it will go on by itself.
-	mailDelay atomic.Value
+	lookout   lookout
 
 	mu     sync.Mutex
 	client *client.Client
-}
-
-// An InUseError says that another process has the desk open.
-type InUseError struct{ Path string }
-
-func (e InUseError) Error() string { return e.Unwrap().Error() }
-func (e InUseError) Unwrap() error {
-	return problemf("%s is in use. Stop the other console or command first.", e.Path)
 }
 
 // Open makes the file if need be, and keeps other processes out of it, since two would send everything twice.
@@ -109,7 +104,7 @@ func Open(config Config) (*Desk, error) {
 	defer cancel()
 	leave, err := lockfile.Lock(ctx, config.Path)
 	if errors.Is(err, context.DeadlineExceeded) {
-		return nil, InUseError{config.Path}
+		return nil, store.InUseError{Path: config.Path}
 	}
 	if err != nil {
 		return nil, err
@@ -118,38 +113,59 @@ func Open(config Config) (*Desk, error) {
 }
 
 // openInTurn calls leave if it fails, and otherwise [Desk.Close] does.
-func openInTurn(config Config, leave func()) (d *Desk, err error) {
-	d = &Desk{acting: make(turn, 1), config: config, leave: sync.OnceFunc(leave)}
-	d.store, err = openStore(config.Path, config.Keys)
+func openInTurn(config Config, leave func()) (*Desk, error) {
+	d, err := newDesk(config, leave)
 	if err != nil {
 		leave()
-		return nil, d.explainShut(err)
+		return nil, err
 	}
-	if err := d.sealOldCopies(); err != nil {
+	if err := d.backups.SealOldCopies(); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
 	return d, nil
 }
 
-func (d *Desk) explainShut(err error) error {
+func newDesk(config Config, leave func()) (*Desk, error) {
 	const otherwise = "restore a backup into a new folder with --dir."
+	db, err := store.Open(config.Path, config.Keys)
 	switch {
-	case errors.Is(err, sqlite3.BUSY): // by version 2, which takes no other lock
-		return InUseError{d.config.Path}
 	case errors.Is(err, vault.ErrWrongPassphrase):
-		return problemf("That is not the passphrase of %s. Try again. If it is lost, "+otherwise, d.config.Path)
+		return nil, problemf("That is not the passphrase of %s. Try again. If it is lost, "+otherwise, config.Path)
 	case errors.Is(err, vault.ErrNotInKeyStore):
-		return problemf("%s cannot be opened, since %v. Unlock the key store, as the user who made this console. On another computer, "+otherwise, d.config.Path, err)
+		return nil, problemf("%s cannot be opened, since %v. Unlock the key store, as the user who made this console. On another computer, "+otherwise, config.Path, err)
+	case err != nil:
+		return nil, err
 	}
-	return d.explainDamage(err)
+	d := &Desk{db: db, archives: backup.ArchivesBeside(config.Path), acting: make(turn, 1), config: config, leave: sync.OnceFunc(leave)}
+	d.backups = backup.New(db, d.archives, hasAccount)
+	d.Outbox = outbox.New(outbox.Config{
+		Store: db, Lent: config.Mail, Links: d.linksFor, Explain: Explain,
+		KnowsWhoVoted: func(poll string) bool { return d.refreshed.within(poll, freshFor) },
+		LearnSites: func(ctx context.Context, p *Poll) {
+			if c, err := d.connect(); err == nil {
+				d.noteSites(ctx, c, p)
+			}
+		},
+	})
+	return d, nil
 }
 
-// explainDamage leaves any other error as it is.
-func (d *Desk) explainDamage(err error) error {
-	if !errors.Is(err, sqlite3.CORRUPT) && !errors.Is(err, sqlite3.NOTADB) {
-		return err
+// Backup writes everything, encrypted. Whoever has it and its passphrase can spend the account and vote for anybody.
+func (d *Desk) Backup(w io.Writer, passphrase string) error {
+	defer d.newDrafts.Clear()
+	return d.backups.Save(w, passphrase)
+}
+
+// Restore is [backup.Console.Restore], after which the desk forgets what it knew of the old store.
+func (d *Desk) Restore(from io.Reader, passphrase func() (string, error)) (saved string, err error) {
+	d.acting.Lock()
+	defer d.acting.Unlock()
+	if saved, err = d.backups.Restore(from, passphrase); saved != "" {
+		d.newDrafts.Clear()
+		d.disconnect()
 	}
-	return problemf("%s is damaged. Stop the program, and move that file to another folder, with any whose name begins the same. Then restore a backup, if you have one.", d.config.Path)
+	d.findArchivesAgain()
+	return saved, err
 }
 
 // Close must come after [Desk.Run] has returned.
@@ -170,7 +186,7 @@ func (d *Desk) RunMailing(ctx context.Context, id string) {
 	work.Go(func() { d.visit(ctx, d.watchCommittee) })
 	work.Go(func() { d.visit(ctx, (&caller{desk: d}).call) })
 	work.Go(func() { d.awaitResults(ctx) })
-	work.Go(func() { d.send(ctx, id) })
+	work.Go(func() { d.Outbox.Run(ctx, id) })
 	work.Go(func() {
 		for ; ctx.Err() == nil; rest(ctx, lookForResetEvery) {
 			d.lookForReset(ctx)
@@ -181,7 +197,7 @@ func (d *Desk) RunMailing(ctx context.Context, id string) {
 
 func (d *Desk) visit(ctx context.Context, do func(context.Context, *Poll)) {
 	for ctx.Err() == nil {
-		polls, _ := d.polls() // if the disk fails, so does every page that shows them
+		polls, _ := d.db.Polls.All() // if the disk fails, so does every page that shows them
 		for _, p := range polls {
 			do(ctx, p)
 		}

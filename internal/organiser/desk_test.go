@@ -25,6 +25,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/organiser/outbox"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/post"
 	"github.com/quorumglass/quorumglass/internal/organiser/vault"
@@ -252,7 +253,7 @@ func (o *office) mailbox(admit func(mailbox.Message) error) *mailbox.Mailbox {
 	box, err := mailbox.Start(admit)
 	o.must(err)
 	o.Cleanup(func() { box.Close() })
-	o.must(o.SetMail(Mail{Server: post.Server{Host: "127.0.0.1", Port: box.Port, From: "polls@example.org"}, PerMinute: perMinute}))
-	o.must(o.SendTest(o.Context(), o.id, "me@example.org"))
+	o.must(o.Outbox.SetMail(outbox.Mail{Server: post.Server{Host: "127.0.0.1", Port: box.Port, From: "polls@example.org"}, PerMinute: perMinute}))
+	o.must(o.Outbox.SendTest(o.Context(), o.id, "me@example.org"))
 	return box
 }

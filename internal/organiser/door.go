@@ -5,12 +5,13 @@ import (
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
-	"database/sql"
 	"errors"
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"sync/atomic"
+	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,21 +19,9 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
-
-// signinsSchema ties each link to the account that first signed in for it. Its rows are keyed digests that refer to no
-// other table, so they outlast a restore or the import of a register, and tell nothing once the roll's key is gone.
-// Earlier programs pass the table over, so it takes no new format.
-const signinsSchema = `
-	CREATE TABLE IF NOT EXISTS signins (
-		roll_number INTEGER, serial INTEGER, scope BLOB, generation INTEGER NOT NULL, account BLOB NOT NULL UNIQUE,
-		PRIMARY KEY (roll_number, serial, scope)) WITHOUT ROWID`
-
-// doorIndexes are made only in a store that has a door, since they slow every launch.
-const doorIndexes = `
-	CREATE INDEX IF NOT EXISTS members_by_email ON members (roll, email COLLATE NOCASE, id);
-	CREATE INDEX IF NOT EXISTS members_by_folded_name ON members (roll, name COLLATE NOCASE, id);
-	DROP INDEX IF EXISTS members_by_name`
 
 // A Visitor is somebody for whom an identity provider vouches.
 type Visitor struct {
@@ -66,12 +55,11 @@ func OpenDoor(config Config, number uint64) (*Door, error) {
 	if !exists(config.Path) {
 		return nil, problemf("%s is not there.", config.Path)
 	}
-	d := &Desk{config: config, leave: func() {}}
-	var err error
-	if d.store, err = openStore(config.Path, config.Keys); err != nil {
-		return nil, d.explainShut(err)
+	d, err := newDesk(config, func() {})
+	if err != nil {
+		return nil, err
 	}
-	polls, err := d.polls()
+	polls, err := d.db.Polls.All()
 	found := slices.IndexFunc(polls, func(p *Poll) bool { return p.Number == number && number != 0 })
 	if found < 0 {
 		return nil, errors.Join(problemf("The console has no poll or roll %d.", number), err, d.Close())
@@ -93,14 +81,16 @@ func (r *Register) Door() (*Door, error) {
 }
 
 func (d *Desk) door(id string) (*Door, error) {
-	var hasVoters bool
-	if err := d.db.QueryRow("SELECT EXISTS (SELECT 1 FROM voters WHERE poll = ?)", id).Scan(&hasVoters); err != nil {
+	p, err := d.db.Polls.Get(id)
+	if err != nil {
 		return nil, err
 	}
-	if !hasVoters {
+	if voters, err := d.db.Members.Count(p); err != nil {
+		return nil, err
+	} else if voters == 0 {
 		return nil, Problem("No list of voters is here, so nobody could sign in.")
 	}
-	if _, err := d.db.Exec(doorIndexes); err != nil {
+	if err := d.db.Signins.Index(); err != nil {
 		return nil, err
 	}
 	return &Door{desk: d, id: id}, nil
@@ -138,12 +128,12 @@ func (d *Door) Admit(visitor Visitor) (Admission, error) {
 
 // admit moves an account only from a number that is known not to have voted.
 func (d *Door) admit(c *client.Client, visitor Visitor, unvoted *lastNumber) (admission Admission, err error) {
-	err = d.desk.transact(func(tx *sql.Tx) error {
-		p, err := getPoll(tx, d.id)
+	err = d.desk.db.Transact(func(tx *store.Tables) error {
+		p, err := tx.Polls.Get(d.id)
 		if err != nil {
 			return err
 		}
-		if heard := d.sites.Load(); heard != nil && slices.Equal(heard.stored, p.sites()) {
+		if heard := d.sites.Load(); heard != nil && slices.Equal(heard.stored, p.SiteURLs()) {
 			p.Sites = heard.present
 		}
 		i, err := d.desk.issuerOf(c, p)
@@ -157,7 +147,7 @@ func (d *Door) admit(c *client.Client, visitor Visitor, unvoted *lastNumber) (ad
 		if p.LacksLink(v.Member) || (p.Issuing.IsReplacing(v.Serial) && !p.Issuing.Entered) {
 			return ErrLinkWithdrawn
 		}
-		admission = Admission{Title: p.summary().Title, Voter: v.Label(), holder: cmp.Or(v.Name, v.Email)}
+		admission = Admission{Title: summaryOf(p).Title, Voter: v.Label(), holder: cmp.Or(v.Name, v.Email)}
 		admission.Link, admission.SecondLink = i.links(v)
 		return nil
 	})
@@ -167,44 +157,32 @@ func (d *Door) admit(c *client.Client, visitor Visitor, unvoted *lastNumber) (ad
 	return admission, nil
 }
 
-func (i *issuer) recognise(tx *sql.Tx, visitor Visitor, unvoted *lastNumber) (Voter, error) {
-	scope, account := i.signinDigest(visitor.Provider), i.signinDigest(visitor.Provider, visitor.Subject)
-	found, err := queryVoters(tx, i.ID, `AND v.serial = (SELECT serial FROM signins WHERE account = ?2)
-		AND v.generation <= (SELECT generation FROM signins WHERE account = ?2)`, account)
+func (i *issuer) recognise(tx *store.Tables, visitor Visitor, unvoted *lastNumber) (Voter, error) {
+	account := store.Account{Scope: i.signinDigest(visitor.Provider), ID: i.signinDigest(visitor.Provider, visitor.Subject)}
+	known, err := tx.Signins.VoterOf(i.Poll, account)
 	if err != nil {
 		return Voter{}, err
 	}
-	if len(found) == 1 {
-		return found[0], nil
+	if known != nil {
+		return *known, nil
 	}
-	v, err := i.findMember(tx, visitor)
+	v, err := findMember(tx, i.Poll, visitor)
 	if err != nil {
 		return Voter{}, err
 	}
-	var isTaken bool
-	err = tx.QueryRow("SELECT EXISTS (SELECT 1 FROM signins WHERE roll_number = ? AND serial = ? AND scope = ? AND generation >= ?)",
-		i.job.RollID(), v.Serial, scope, v.Generation).Scan(&isTaken)
+	if isTaken, err := tx.Signins.IsTaken(i.Poll, account, v.Member); err != nil || isTaken {
+		return Voter{}, cmp.Or[error](err, ErrOtherAccount)
+	}
+	last, err := tx.Signins.LastSerial(i.Poll, account)
 	if err != nil {
 		return Voter{}, err
 	}
-	if isTaken {
-		return Voter{}, ErrOtherAccount
+	if i.Standing != nil && last != nil && *last != v.Serial {
+		if had := (lastNumber{i.Job.RollID(), *last}); unvoted == nil || *unvoted != had {
+			return Voter{}, had
+		}
 	}
-	had, err := list(tx, func(n *lastNumber) []any { return []any{&n.roll, &n.serial} },
-		"SELECT roll_number, serial FROM signins WHERE account = ? AND roll_number = ? AND serial != ?", account, i.job.RollID(), v.Serial)
-	if err != nil {
-		return Voter{}, err
-	}
-	if i.Standing != nil && len(had) > 0 && (unvoted == nil || *unvoted != had[0]) {
-		return Voter{}, had[0]
-	}
-	// The account that had this number before keeps its row, under a scope of its own, since it may have voted.
-	_, err = tx.Exec("UPDATE signins SET scope = account WHERE roll_number = ? AND serial = ? AND scope = ?", i.job.RollID(), v.Serial, scope)
-	if err != nil {
-		return Voter{}, err
-	}
-	_, err = tx.Exec("REPLACE INTO signins VALUES (?, ?, ?, ?, ?)", i.job.RollID(), v.Serial, scope, v.Generation, account)
-	return v, err
+	return v, tx.Signins.Bind(i.Poll, account, v.Member)
 }
 
 // A lastNumber is the one that an account had on a standing roll, until that link was ended.
@@ -241,31 +219,33 @@ func (n lastNumber) checkUnvoted(c *client.Client) error {
 // A uuid, such as Microsoft's oid, is the same in capitals. Any other claim may not be.
 var uuid = regexp.MustCompile(`^[[:xdigit:]]{8}(-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}$`)
 
-// findMember ignores the case of ASCII letters only. Unicode's rules would let the Kelvin sign pass for somebody's k.
-func (i *issuer) findMember(tx *sql.Tx, visitor Visitor) (Voter, error) {
-	condition, value := "email = ? COLLATE NOCASE", visitor.Email
-	if value == "" {
-		condition, value = "name = ? COLLATE NOCASE", visitor.Name
+// findMember takes another spelling of an address only if nobody has that very one, and only one member has its mailbox.
+func findMember(tx *store.Tables, p *Poll, visitor Visitor) (_ Voter, err error) {
+	var found []Voter
+	switch email, name := visitor.Email, visitor.Name; {
+	case email != "":
+		found, err = tx.Signins.AddressedLike(p, email)
+		found = slices.DeleteFunc(found, func(v Voter) bool { return !isSameMailbox(v.Email, email) })
+		if exact := slices.DeleteFunc(slices.Clone(found), func(v Voter) bool { return !strings.EqualFold(v.Email, email) }); len(exact) > 0 {
+			found = exact
+		}
+	case name != "":
+		found, err = tx.Signins.Named(p, name)
+		found = slices.DeleteFunc(found, func(v Voter) bool { return v.Name != name && !uuid.MatchString(name) })
 	}
-	found, err := queryVoters(tx, i.ID, "AND v.id IN (SELECT id FROM members WHERE roll = ? AND "+condition+")", i.rollID, value)
-	if err != nil {
-		return Voter{}, err
-	}
-	if visitor.Email == "" && !uuid.MatchString(value) {
-		found = slices.DeleteFunc(found, func(v Voter) bool { return v.Name != value })
-	}
-	if value == "" || len(found) != 1 {
-		return Voter{}, ErrNotAMember
+	if len(found) != 1 {
+		return Voter{}, cmp.Or[error](err, ErrNotAMember)
 	}
 	return found[0], nil
 }
 
-// keepSignin comes before a standing roll's member is given a new link. If that is only for a new weight or group, their account keeps it.
-func (r *Roll) keepSignin(tx *sql.Tx, v Member) error {
-	_, err := tx.Exec(`UPDATE signins SET generation = ?1 WHERE roll_number = ?2 AND serial = ?3 AND generation < ?1 AND generation = (
-			SELECT generation FROM members WHERE roll = ?4 AND serial = ?3 AND (name, email) = (?5, ?6) AND ?7 > 0 AND (weight, grouping) != (?7, ?8))`,
-		v.Generation, r.Standing.Number, v.Serial, r.rollID, v.Name, v.Email, int64(v.Weight), v.Group)
-	return err
+// isSameMailbox lets no other letter pass for an ASCII one before the @, as the Kelvin sign would for a k.
+func isSameMailbox(a, b string) bool {
+	isPlain := func(address string) bool {
+		account, _, _ := strings.Cut(address, "@")
+		return utf8.RuneCountInString(account) == len(account)
+	}
+	return roll.Mailbox(a) == roll.Mailbox(b) && isPlain(a) == isPlain(b)
 }
 
 func (i *issuer) signinDigest(of ...string) []byte {

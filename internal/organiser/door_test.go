@@ -61,14 +61,14 @@ func addressesChange(o *office) {
 	o.must(o.AddVoter(o.Context(), o.id, roll.Voter{Name: "id-7", Email: "kate@example.org", Weight: 1}))
 	var backup bytes.Buffer
 	o.must(o.Backup(&backup, passphrase))
-	door := o.doorTo(o.path)
+	door := o.doorTo(o.db.Path())
 	for _, stranger := range []Visitor{visitor("x", ""), visitor("x", "%"), visitor("x", "\u212aate@example.org"), {Subject: "x", Name: "ID-7"}} {
 		o.bars(door, stranger, ErrNotAMember)
 	}
 	o.admits(door, Visitor{Subject: "kate", Name: "id-7"}, 30)
 	o.admits(door, visitor("ann", "V1@Example.org"), 1)
 
-	moved := o.doorTo(o.elsewhere().path)
+	moved := o.doorTo(o.elsewhere().db.Path())
 	_, err := o.Restore(&backup, typing(passphrase))
 	o.must(err)
 	for _, door := range []*Door{door, moved} {
@@ -81,14 +81,25 @@ func addressesChange(o *office) {
 
 func otherSpellings(o *office) {
 	const oid = "0f8fad5b-d9cb-469f-a165-70867728950e"
-	o.open()
+	openWithSpares(o)
 	o.must(o.AddVoter(o.Context(), o.id, roll.Voter{Name: strings.ToUpper(oid), Weight: 1}))
-	o.admits(o.doorTo(o.path), Visitor{Subject: "kate", Name: oid}, 30)
+	for _, email := range []string{"to.va@gmail.com", "ivo+club@googlemail.com", "uma@bücher.example", "li+a@gmail.com", "li+b@gmail.com", "a.b+k@example.org"} {
+		o.must(o.AddVoterWith(o.Context(), o.id, roll.Voter{Email: email, Weight: 1}, rollchange.Consent{DifferentPeople: true}))
+	}
+	door := o.doorTo(o.db.Path())
+	o.admits(door, Visitor{Subject: "kate", Name: oid}, 30)
+	for _, stranger := range []string{"li@gmail.com", "ab+k@example.org", "a.b+\u212a@example.org", "a.b@example.org", "tova@example.org"} {
+		o.bars(door, visitor(stranger, stranger), ErrNotAMember)
+	}
+	for email, voter := range map[string]uint32{"Tova@gmail.com": 31, "i.vo@gmail.com": 32, "uma@xn--bcher-kva.example": 33, "li+b@gmail.com": 35} {
+		o.admits(door, visitor(email, email), voter)
+	}
+	o.bars(door, visitor("another", "t.o.v.a@gmail.com"), ErrOtherAccount)
 }
 
 func doorFollowsTheRoll(o *office) {
 	o.open()
-	door := o.doorTo(o.path)
+	door := o.doorTo(o.db.Path())
 	o.bars(door, visitor("late", "late@example.org"), ErrNotAMember)
 	o.must(o.AddVoter(o.Context(), o.id, roll.Voter{Email: "late@example.org", Weight: 1}))
 	o.admits(door, visitor("late", "late@example.org"), 30)
@@ -106,7 +117,7 @@ func doorsRace(o *office) {
 	var racing sync.WaitGroup
 	var admitted [10]atomic.Int32
 	for rival := range 3 {
-		door := o.doorTo(o.path)
+		door := o.doorTo(o.db.Path())
 		for voter := range admitted {
 			racing.Go(func() {
 				if _, err := door.Admit(visitor(fmt.Sprint(rival, voter), address(voter))); err == nil {
@@ -128,17 +139,17 @@ func doorsRace(o *office) {
 func doorCrashes(o *office) {
 	o.open()
 	o.stop()
-	dir, err := filepath.EvalSymlinks(filepath.Dir(o.path))
+	dir, err := filepath.EvalSymlinks(filepath.Dir(o.db.Path()))
 	o.must(err)
 	var left []string
 	crash := func() {
 		copied := o.TempDir()
 		o.must(os.CopyFS(copied, os.DirFS(dir)))
-		left = append(left, filepath.Join(copied, filepath.Base(o.path)))
+		left = append(left, filepath.Join(copied, filepath.Base(o.db.Path())))
 	}
 	watched.Store(dir, crash)
 	defer watched.Delete(dir)
-	o.admits(o.doorTo(o.path), visitor("ann", address(1)), 1)
+	o.admits(o.doorTo(o.db.Path()), visitor("ann", address(1)), 1)
 	if len(left) < 3 {
 		o.Fatalf("there were only %d writes", len(left))
 	}
@@ -155,7 +166,7 @@ func TestBugAnAddressThatChangesHandsBeforeASignInTakesTheLink(t *testing.T) {
 	}
 	inClub(t, func(o *office, _ *bubble.Network) {
 		o.open()
-		if got, err := o.doorTo(o.path).Admit(visitor("heir", "ann@example.org")); err == nil {
+		if got, err := o.doorTo(o.db.Path()).Admit(visitor("heir", "ann@example.org")); err == nil {
 			o.Errorf("the address's new holder has the link of %s", got.Voter)
 		}
 	})
@@ -165,12 +176,12 @@ func TestAnAccountWhoseVoteNobodyHasReadGetsNoOtherNumber(t *testing.T) {
 	inClub(t, func(o *office, n *bubble.Network) {
 		front := o.makeRollCalmly()
 		o.must(o.adding("", "secretary@example.org"))
-		door := o.doorTo(o.path)
+		door := o.doorTo(o.db.Path())
 		o.admits(door, visitor("ann", "ann@example.org"), 0)
 		o.admits(door, visitor("bo", "bo@example.org"), 1)
 		o.stop()
 		motion, later := o.motion(front), o.motion(front)
-		o.must(o.set(later, func(p *Poll) { p.Plan.Opens, p.Plan.Closes = "20h", "21h" }))
+		o.must(o.db.Set(later, func(p *Poll) { p.Plan.Opens, p.Plan.Closes = "20h", "21h" }))
 		o.must(errors.Join(o.Launch(o.Context(), motion, funds), o.Launch(o.Context(), later, funds)))
 		o.must(o.voteIn(2, o.link(0)))
 		for voter := range uint32(2) {
@@ -193,7 +204,7 @@ func TestAnAccountWhoseVoteNobodyHasReadGetsNoOtherNumber(t *testing.T) {
 
 func TestADoorsLinksFollowTheGateways(t *testing.T) {
 	inPollAndRoll(t, func(o *office, n *bubble.Network) {
-		running, restarted := o.doorTo(o.path), o.doorTo(o.path)
+		running, restarted := o.doorTo(o.db.Path()), o.doorTo(o.db.Path())
 		defer running.FollowSites(o.Context())()
 		settings := n.Genesis.Settings
 		settings.Gateways = settings.Gateways[1:]
@@ -213,7 +224,7 @@ func TestADoorsLinksFollowTheGateways(t *testing.T) {
 
 func TestADoorThatIsCutOffGoesByANewerStore(t *testing.T) {
 	inPollAndRoll(t, func(o *office, n *bubble.Network) {
-		door := o.doorTo(o.path)
+		door := o.doorTo(o.db.Path())
 		door.FollowSites(o.Context())()
 		settings := n.Genesis.Settings
 		settings.Gateways = settings.Gateways[1:]
@@ -237,7 +248,7 @@ func TestBugADoorThatIsCutOffKeepsAGatewayThatCameAndWent(t *testing.T) {
 	inPollAndRoll(t, func(o *office, n *bubble.Network) {
 		with, without := n.Genesis.Settings, n.Genesis.Settings
 		without.Gateways = with.Gateways[1:]
-		door := o.doorTo(o.path)
+		door := o.doorTo(o.db.Path())
 		for i, settings := range []genesis.Settings{without, with, without} {
 			n.Amend(uint64(i+1), settings)
 			time.Sleep(2 * patience)

@@ -22,11 +22,11 @@ func TestADraftWithDetailsBreakdownsAndDecimals(t *testing.T) {
 	o.must(o.SaveDraft(o.id, written))
 	o.open()
 
-	p, err := getPoll(o.db, o.id)
+	p, err := o.db.Polls.Get(o.id)
 	o.must(err)
-	details, err := o.config.Client.Details(o.Context(), p.job)
+	details, err := o.config.Client.Details(o.Context(), p.Job)
 	o.must(err)
-	if spec := p.job.Spec(); spec.WeightDecimals != 2 || spec.Quorum != 163 || details.Options[0].Description != "The first" {
+	if spec := p.Job.Spec(); spec.WeightDecimals != 2 || spec.Quorum != 163 || details.Options[0].Description != "The first" {
 		t.Errorf("the request is %v, with the details %v", spec, details)
 	}
 	_, err = o.Units(o.id, "0.125")

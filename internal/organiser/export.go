@@ -17,6 +17,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/organiser/outbox"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
@@ -42,18 +43,18 @@ func WriteCSV(w io.Writer, rows [][]string) error {
 
 // WriteVoters writes CSV that says who has voted, and what became of their messages. It has no links.
 func (d *Desk) WriteVoters(w io.Writer, id string, voters []Voter) error {
-	p, err := getPoll(d.db, id)
+	p, err := d.db.Polls.Get(id)
 	if err != nil {
 		return err
 	}
 	rows := [][]string{{"number", "name", "email", "weight", "group", "voted", "message", "state", "detail"}}
 	for _, v := range voters {
-		rows = append(rows, append(v.cells(p.form().Decimals), v.HasVoted(), v.Message.Kind, v.Message.State, roll.EscapeFormula(v.Message.Detail)))
+		rows = append(rows, append(cellsOf(v.Member, p.Form().Decimals), v.HasVoted(), v.Message.Kind, v.Message.State, roll.EscapeFormula(v.Message.Detail)))
 	}
 	return WriteCSV(w, rows)
 }
 
-func (v Voter) cells(decimals count.Decimals) []string {
+func cellsOf(v Member, decimals count.Decimals) []string {
 	return []string{fmt.Sprint(v.Serial), roll.EscapeFormula(v.Name), roll.EscapeFormula(v.Email), roll.FormatWeight(v.Weight, decimals), roll.EscapeFormula(v.Group)}
 }
 
@@ -63,13 +64,13 @@ func (d *Desk) WriteLinks(w io.Writer, id string, voters []Voter) error {
 	if err != nil {
 		return err
 	}
-	voters, err = i.withLinks(voters)
+	voters, err = withLinks(i.Poll, voters)
 	if err != nil {
 		return err
 	}
 	rows := [][]string{{"number", "name", "email", "weight", "group", "link", "second_link"}}
 	for _, v := range i.linked(voters) {
-		rows = append(rows, append(v.cells(i.form().Decimals), v.Link, v.Second))
+		rows = append(rows, append(cellsOf(v.Member, i.Form().Decimals), v.Link, v.Second))
 	}
 	return WriteCSV(w, rows)
 }
@@ -106,7 +107,7 @@ func (d *Desk) WriteLetters(w io.Writer, id string, voters []Voter) error {
 	if err != nil {
 		return err
 	}
-	voters, err = i.withLinks(voters)
+	voters, err = withLinks(i.Poll, voters)
 	if err != nil {
 		return err
 	}
@@ -114,7 +115,7 @@ func (d *Desk) WriteLetters(w io.Writer, id string, voters []Voter) error {
 	if err != nil {
 		return err
 	}
-	return letters.Execute(w, map[string]any{"Poll": i.job.Spec(), "IsRoll": i.IsRoll, "Opened": i.opened(), "Opens": i.opensLater(), "Closes": i.closes().Format(dateFormat), "Letters": i.linked(voters)})
+	return letters.Execute(w, map[string]any{"Poll": i.Job.Spec(), "IsRoll": i.IsRoll, "Opened": outbox.Opened(i.Poll), "Opens": outbox.OpensLater(i.Poll), "Closes": i.Closes().Format(outbox.DateFormat), "Letters": i.linked(voters)})
 }
 
 // codeImage returns a link's QR code as a data URL.

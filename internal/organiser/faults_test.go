@@ -17,6 +17,7 @@ import (
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
 	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/organiser/outbox"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
@@ -39,13 +40,13 @@ func (o *office) expire(id string) {
 	o.must(err)
 	request, err := proto.Marshal(signed)
 	o.must(err)
-	o.must(o.set(id, func(p *Poll) { p.Request = request }))
+	o.must(o.db.Set(id, func(p *Poll) { p.Request = request }))
 }
 
 func expiredLaunch(o *office) {
 	// The first request never arrived.
 	o.expire(o.id)
-	o.must(o.set(o.id, func(p *Poll) { p.Registrar = make([]byte, 32) }))
+	o.must(o.db.Set(o.id, func(p *Poll) { p.Registrar = make([]byte, 32) }))
 	o.run()
 	o.await(func(s Status) bool { return s.Stage == Draft && strings.Contains(s.Notice, "was not launched") })
 	o.stop()
@@ -126,7 +127,7 @@ func failingMail(o *office) {
 		}
 		return nil
 	})
-	o.must(o.Invite(o.id))
+	o.must(o.Outbox.Invite(o.id))
 	status := o.await(func(s Status) bool { return s.Messages["sent"] == 28 && s.MailTrouble == "" })
 	voters, err := o.Voters(o.id, "all", "")
 	o.must(err)
@@ -140,8 +141,8 @@ func oneBeforeMany(o *office) {
 	o.open()
 	box := o.mailbox(func(mailbox.Message) error { return nil })
 	o.stop()
-	o.must(o.Invite(o.id))
-	o.must(o.Resend(o.id, 25))
+	o.must(o.Outbox.Invite(o.id))
+	o.must(o.Outbox.Resend(o.id, 25))
 	o.must(o.Replace(o.Context(), o.id, 20, "new@example.org"))
 	o.must(o.AddVoter(o.Context(), o.id, roll.Voter{Email: "late@example.org", Weight: 1}))
 	o.run()
@@ -165,13 +166,13 @@ func dailyLimit(o *office) {
 		return nil
 	})
 	full.Store(true)
-	o.must(o.Invite(o.id))
-	if s := o.await(func(s Status) bool { return s.Paused }); s.Messages["failed"] != maxRefusals {
+	o.must(o.Outbox.Invite(o.id))
+	if s := o.await(func(s Status) bool { return s.Paused }); s.Messages["failed"] != outbox.MaxRefusals {
 		o.Errorf("it paused at %v", s.Messages)
 	}
 	full.Store(false)
 	began := time.Now()
-	o.must(o.Invite(o.id))
+	o.must(o.Outbox.Invite(o.id))
 	o.await(func(s Status) bool { return s.Messages["sent"] == 30 })
 	if taken := len(box.Messages()); taken != 1+30 {
 		o.Errorf("%d messages were taken", taken)
@@ -192,10 +193,10 @@ func limitedReminder(o *office) {
 		return nil
 	})
 	full.Store(true)
-	o.must(o.Remind(o.id, time.Now()))
+	o.must(o.Outbox.Remind(o.id, time.Now()))
 	o.await(func(s Status) bool { return s.Paused })
 	full.Store(false)
-	o.must(o.Pause(o.id, false))
+	o.must(o.Outbox.Pause(o.id, false))
 	if s := o.await(func(s Status) bool { return s.Messages["waiting"] == 0 }); s.Messages["sent"] != 30 {
 		o.Errorf("going on left %v", s.Messages)
 	}
@@ -214,7 +215,7 @@ func deadAddresses(o *office) {
 		return nil
 	})
 	for _, want := range []int{5, 6} {
-		o.must(o.Invite(o.id))
+		o.must(o.Outbox.Invite(o.id))
 		if s := o.await(func(s Status) bool { return s.Paused || s.Messages["waiting"] == 0 }); s.Paused || s.Messages["sent"] != want {
 			o.Fatalf("paused: %t, with %v", s.Paused, s.Messages)
 		}
@@ -227,7 +228,7 @@ func dueWhileShut(o *office) {
 	o.open()
 	box := o.mailbox(func(mailbox.Message) error { return nil })
 	o.stop()
-	o.must(o.Remind(o.id, time.Now()))
+	o.must(o.Outbox.Remind(o.id, time.Now()))
 	o.must(o.vote(o.link(7)))
 	o.restart()
 	status := o.await(func(s Status) bool { return s.Messages["sent"] == 29 })
@@ -238,7 +239,7 @@ func dueWhileShut(o *office) {
 	}
 
 	o.stop()
-	o.must(o.Remind(o.id, time.UnixMilli(status.ClosesMs-1)))
+	o.must(o.Outbox.Remind(o.id, time.UnixMilli(status.ClosesMs-1)))
 	observer := observing.New(o.config.Client).NewObserver()
 	defer observer.Close()
 	_, err := observer.Await(o.Context(), status.Number)
@@ -304,14 +305,14 @@ func editedAfterARestore(o *office) {
 func invitedAfterARestore(o *office) {
 	o.open()
 	o.mailbox(func(mailbox.Message) error { return nil })
-	o.must(o.Invite(o.id))
-	o.must(o.Pause(o.id, true))
+	o.must(o.Outbox.Invite(o.id))
+	o.must(o.Outbox.Pause(o.id, true))
 	restore := o.backUp()
 	o.must(o.AddVoter(o.Context(), o.id, roll.Voter{Email: "late@example.org", Weight: 1}))
 	o.must(o.Replace(o.Context(), o.id, 5, address(5)))
 	restore()
 	var waiting int
-	o.must(o.db.QueryRow("SELECT count(*) FROM messages WHERE state = 'waiting' AND serial >= 30").Scan(&waiting))
+	o.must(o.db.TestingOnlyDB().QueryRow("SELECT count(*) FROM messages WHERE state = 'waiting' AND serial >= 30").Scan(&waiting))
 	if waiting != 2 {
 		o.Errorf("%d of the two new links have an invitation waiting", waiting)
 	}

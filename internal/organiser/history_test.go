@@ -15,8 +15,8 @@ func (o *office) removeAsVersion3(front, who string) {
 		return nil
 	}))
 	o.await(func(Status) bool { return !o.poll().IsBeingAmended() })
-	_, err := o.db.Exec("DELETE FROM history")
-	o.must(errors.Join(err, o.set(front, func(p *Poll) { p.Standing.HistoryFrom = nil })))
+	_, err := o.db.TestingOnlyDB().Exec("DELETE FROM history")
+	o.must(errors.Join(err, o.db.Set(front, func(p *Poll) { p.Standing.HistoryFrom = nil })))
 }
 
 func TestAMotionListsOneWhoDidNotVoteAndWhomVersion3ThenRemoved(t *testing.T) {
@@ -25,9 +25,9 @@ func TestAMotionListsOneWhoDidNotVoteAndWhomVersion3ThenRemoved(t *testing.T) {
 		o.removeAsVersion3(front, "Cy Lée")
 		o.openMotionWith(front, 0)
 		o.must(o.CloseNow(o.Context(), o.id))
-		o.await(func(Status) bool { return o.poll().isOver() })
+		o.await(func(Status) bool { return o.poll().IsOver() })
 		o.removeAsVersion3(front, "bo@example.org")
-		o.must(errors.Join(o.set(front, func(p *Poll) { p.Standing.LeaversDated = false }), o.Refresh(o.Context(), front)))
+		o.must(errors.Join(o.db.Set(front, func(p *Poll) { p.Standing.LeaversDated = false }), o.Refresh(o.Context(), front)))
 		voters, err := o.Voters(o.id, "all", "")
 		if o.must(err); len(voters) != 2 || voters[1].Name != "Bo" || voters[1].Voted {
 			o.Errorf("%+v", voters)

@@ -3,51 +3,20 @@ package organiser
 import (
 	"cmp"
 	"crypto/sha256"
-	"database/sql"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"unicode/utf8"
 
-	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/crypto/disclosure"
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
-
-// rollFile names the imported file, which is kept as it came.
-const rollFile = "roll"
 
 // defaultDecimals leaves more voters with the same weight, and so harder to tell apart.
 const defaultDecimals = 2
-
-// A Reading is how the organiser wants an imported file to be read. Rows and columns count from 1.
-type Reading struct {
-	File string `json:"file"`
-	// Digest tells the file from another of the same name. One that version 3.0 imported has none.
-	Digest string      `json:"digest,omitempty"`
-	Layout roll.Layout `json:"layout"`
-	// Surname is a column to add to the name, or 0.
-	Surname int `json:"surname"`
-	// Merges move all the voters of one group to another, by column. Regroup has those that were stored with no column.
-	Merges  map[int]map[string]string `json:"merges,omitempty"`
-	Regroup map[string]string         `json:"regroup"`
-	// Mended has new cells, by row and column.
-	Mended  map[int]map[int]string `json:"mended"`
-	LeftOut []int                  `json:"left_out"`
-	// RoundWeights is a number of significant digits, or 0.
-	RoundWeights uint8 `json:"round_weights"`
-	// WeightDecimals is how many the weights are rounded to. Nil means [defaultDecimals].
-	WeightDecimals *count.Decimals `json:"weight_decimals,omitempty"`
-
-	roll.Decisions
-	// HeaderChosen says that Layout.Header is the organiser's choice, and no guess.
-	HeaderChosen bool `json:"header_chosen,omitempty"`
-
-	// mergesEverywhere applies Regroup to every column, as version 3.0 did.
-	mergesEverywhere bool
-}
 
 // Import gives a draft its file of voters, and guesses its columns. A file that cannot be read changes nothing.
 func (d *Desk) Import(id, name string, content []byte) error {
@@ -59,16 +28,16 @@ func (d *Desk) Import(id, name string, content []byte) error {
 	if len(sheet.Rows) == 0 {
 		return Problem("This file is empty. It needs one voter in each row.")
 	}
-	return d.changeIn(Draft, id, func(tx *sql.Tx, p *Poll) error {
+	return d.db.ChangeIn(Draft, id, func(tx *store.Tables, p *Poll) error {
 		p.Reading = guessReading(name, sheet)
 		p.Reading.Digest = fmt.Sprintf("%.16x", sha256.Sum256(content))
-		return putFile(tx, id, rollFile, content)
+		return tx.Files.Put(id, store.RollFile, content)
 	})
 }
 
 // SetReading changes how a draft's file is read.
 func (d *Desk) SetReading(id string, reading Reading) error {
-	return d.changeIn(Draft, id, func(_ *sql.Tx, p *Poll) error {
+	return d.db.ChangeIn(Draft, id, func(_ *store.Tables, p *Poll) error {
 		if reading.Digest = cmp.Or(reading.Digest, p.Reading.Digest); reading.Digest != p.Reading.Digest {
 			return Problem("Another file has been imported since, so your change was not saved. Reload this page.")
 		}
@@ -108,11 +77,11 @@ type Fault struct {
 
 // ReadRoll is for showing, and so cuts what is too long. It returns nil if the poll has no file yet.
 func (d *Desk) ReadRoll(id string) (*Import, error) {
-	p, err := getPoll(d.db, id)
+	p, err := d.db.Polls.Get(id)
 	if err != nil {
 		return nil, err
 	}
-	in, err := readRoll(d.db, p)
+	in, err := readRoll(d.db.Tables, p)
 	if in != nil {
 		in.abridge()
 	}
@@ -173,9 +142,9 @@ func startOf(text string) string {
 	return fmt.Sprintf("%.*s…", mostLetters, text)
 }
 
-func readRoll(s source, p *Poll) (*Import, error) {
+func readRoll(tx *store.Tables, p *Poll) (*Import, error) {
 	const shown = 5
-	content, err := getFile(s, p.ID, rollFile)
+	content, err := tx.Files.Get(p.ID, store.RollFile)
 	if err != nil || content == nil {
 		return nil, err
 	}
@@ -195,7 +164,7 @@ func readRoll(s source, p *Poll) (*Import, error) {
 		in.Faults = []Fault{{What: what}}
 		return in, nil
 	}
-	if err := p.Reading.mend(sheet); err != nil {
+	if err := mend(p.Reading, sheet); err != nil {
 		in.Faults = []Fault{{What: Explain(err)}}
 		return in, nil
 	}
@@ -267,7 +236,7 @@ func faultOf(layout roll.Layout) string {
 	return ""
 }
 
-func (r Reading) mend(sheet *roll.Sheet) error {
+func mend(r Reading, sheet *roll.Sheet) error {
 	const mostAdded = 1 << 20 // cells, since a short row is filled out to the column that is changed
 	if sheet.SpreadGroups(r.Layout.Groups()...) != nil {
 		return Problem("This workbook is too large. Save it as CSV, with a group in every row.")

@@ -178,10 +178,10 @@ func TestNoDraftIsLaunchedWhileItsRollIsInDoubt(t *testing.T) {
 	id, err := o.NewDraft(draft("1h"))
 	o.must(err)
 	o.must(o.Import(id, "members.xlsx", filteredWorkbook()))
-	p, err := getPoll(o.db, id)
+	p, err := o.db.Polls.Get(id)
 	o.must(err)
 	try := func() (*proposal, error) {
-		return propose(o.db, p, &client.Genesis{Profile: "toy"}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+		return propose(o.db.Tables, p, &client.Genesis{Profile: "toy"}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
 	}
 	refused := func(words string) {
 		t.Helper()

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"database/sql"
 	"errors"
 	"slices"
 
@@ -13,11 +12,12 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
 
 // SetUnwritten sets that of the unfinished issuing.
 func (r *Register) SetUnwritten(unwritten bool) error {
-	if err := r.set(r.ID, func(p *Poll) { p.Issuing.Unwritten = unwritten }); err != nil {
+	if err := r.db.Set(r.ID, func(p *Poll) { p.Issuing.Unwritten = unwritten }); err != nil {
 		return err
 	}
 	return r.export()
@@ -47,7 +47,7 @@ func (d *Desk) settleIssuing(ctx context.Context, p *Poll) (refusal, err error) 
 	}
 	id, u := p.ID, p.Issuing
 	save := func() error {
-		if err := d.set(id, func(p *Poll) { p.Issuing = u }); err != nil || d.mirror == nil {
+		if err := d.db.Set(id, func(p *Poll) { p.Issuing = u }); err != nil || d.mirror == nil {
 			return err
 		}
 		return d.mirror()
@@ -56,9 +56,9 @@ func (d *Desk) settleIssuing(ctx context.Context, p *Poll) (refusal, err error) 
 	case u.Change != nil:
 		refusal = d.changeRoll(ctx, p, u.Change, u.Raised(), save)
 	case u.Replaces != nil:
-		refusal = revokeInV2(ctx, u, c, d.registrar(p), p.job, save)
+		refusal = revokeInV2(ctx, u, c, d.registrar(p), p.Job, save)
 	case u.Grows != nil:
-		refusal = enlargeInV2(ctx, u, c, d.registrar(p), p.job, save)
+		refusal = enlargeInV2(ctx, u, c, d.registrar(p), p.Job, save)
 	}
 	if refusal == nil {
 		refusal = d.checkAddressesAgain(ctx, p, u)
@@ -66,10 +66,10 @@ func (d *Desk) settleIssuing(ctx context.Context, p *Poll) (refusal, err error) 
 	if errors.Is(refusal, organising.ErrOvertaken) {
 		refusal = rollchange.Error{Obstacle: rollchange.OtherCopy}
 	}
-	if refusal != nil && !p.isHopeless(refusal) {
+	if refusal != nil && !isHopeless(p, refusal) {
 		return nil, refusal
 	}
-	return refusal, d.change(id, func(tx *sql.Tx, p *Poll) error {
+	return refusal, d.db.Change(id, func(tx *store.Tables, p *Poll) error {
 		p.Issuing = nil
 		if refusal != nil {
 			return giveUpIssuing(tx, u, p, refusal)
@@ -80,7 +80,7 @@ func (d *Desk) settleIssuing(ctx context.Context, p *Poll) (refusal, err error) 
 		if u.Change != nil {
 			p.Ledger.Note(u.Change, u.Raised())
 		}
-		return cmp.Or(enterIssuing(tx, u, p), p.takeUpLinks(tx, d.registrar(p)))
+		return cmp.Or(enterIssuing(tx, u, p), takeUpLinks(tx, p, d.registrar(p)))
 	})
 }
 
@@ -94,7 +94,7 @@ const ErrHeld = Problem("Another copy of this console has given out links at the
 func (d *Desk) checkAddressesAgain(ctx context.Context, p *Poll, u *rollchange.Issuing) error {
 	hasNewAddress := u.Grows != nil && slices.ContainsFunc(u.Voters, func(v roll.Voter) bool { return v.Email != "" })
 	if u.Replaces != nil && u.Change == nil {
-		old, err := replacedMember(d.db, u, p)
+		old, err := replacedMember(d.db.Tables, u, p)
 		if err != nil {
 			return err
 		}
@@ -103,7 +103,7 @@ func (d *Desk) checkAddressesAgain(ctx context.Context, p *Poll, u *rollchange.I
 	if !hasNewAddress {
 		return nil
 	}
-	return d.takeCensus(ctx, p.ID, func(_ *sql.Tx, _ *Poll, c rollchange.Census) error {
+	return d.takeCensus(ctx, p.ID, func(_ *store.Tables, _ *Poll, c rollchange.Census) error {
 		if err := c.CheckNotListed(u); err != nil || c.CheckWhole() == nil {
 			return err
 		}
@@ -113,12 +113,12 @@ func (d *Desk) checkAddressesAgain(ctx context.Context, p *Poll, u *rollchange.I
 
 // isHopeless reports whether an issuing can be given up after this error.
 // Most refusals are of one try only, as for a wrong clock, and an earlier try may have got through.
-func (p *Poll) isHopeless(err error) bool {
+func isHopeless(p *Poll, err error) bool {
 	reason := api.ReasonOf(err)
 	refusedForGood := isFinal(err) && (reason == api.Reason_REASON_ALREADY_VOTED || reason == api.Reason_REASON_TOO_LATE)
 	_, overtaken := errors.AsType[rollchange.Error](err)
 	_, isNeverMade := errors.AsType[neverMade](err)
-	return refusedForGood || isNeverMade || overtaken || p.hasClosed()
+	return refusedForGood || isNeverMade || overtaken || p.HasClosed()
 }
 
 // enlargeInV2 returns nil once the roll has grown, and the numbers are this store's to give out. It may move them on.
@@ -159,12 +159,12 @@ func revokeInV2(ctx context.Context, u *rollchange.Issuing, c *client.Client, re
 }
 
 // enterIssuing lists the voters under their numbers, and invites them if the others were.
-func enterIssuing(tx *sql.Tx, u *rollchange.Issuing, p *Poll) error {
+func enterIssuing(tx *store.Tables, u *rollchange.Issuing, p *Poll) error {
 	if u.Replaces == nil {
-		if err := p.enrol(tx, u.Members()); err != nil {
+		if err := tx.Members.Enrol(p, u.Members()); err != nil {
 			return err
 		}
-		return inviteNewLink(tx, p, u.First)
+		return tx.Messages.InviteNewLink(p, u.First)
 	}
 	old, err := replacedMember(tx, u, p)
 	if err != nil {
@@ -173,31 +173,31 @@ func enterIssuing(tx *sql.Tx, u *rollchange.Issuing, p *Poll) error {
 	p.Corrected.Note(old, u.Voters[0])
 	if u.Change != nil {
 		old.Email, old.Generation = u.Voters[0].Email, u.Generation()
-		return cmp.Or(p.renew(tx, old), inviteNewLink(tx, p, old.ID))
+		return cmp.Or(tx.Members.Renew(p, old), tx.Messages.InviteNewLink(p, old.ID))
 	}
 	p.NoteMove(old)
-	_, err = tx.Exec("UPDATE members SET serial = ?, email = ?, generation = generation + 1 WHERE roll = ? AND id = ?", u.First, u.Voters[0].Email, p.rollID, old.ID)
-	if err != nil {
+	old.Serial, old.Email, old.Generation = u.First, u.Voters[0].Email, old.Generation+1
+	if err := tx.Members.Correct(p, old); err != nil {
 		return err
 	}
-	return inviteNewLink(tx, p, old.ID)
+	return tx.Messages.InviteNewLink(p, old.ID)
 }
 
 // replacedMember returns the member whose number is revoked, as they stand before the replacement.
-func replacedMember(s source, u *rollchange.Issuing, p *Poll) (Member, error) {
-	holders, err := p.holders(s, "AND serial = ?", *u.Replaces)
+func replacedMember(tx *store.Tables, u *rollchange.Issuing, p *Poll) (Member, error) {
+	holders, err := tx.Members.List(p, store.WithSerial(*u.Replaces))
 	if err != nil || len(holders) == 0 {
-		return Member{}, cmp.Or[error](err, errNoSuchVoter)
+		return Member{}, cmp.Or[error](err, store.ErrNoSuchVoter)
 	}
 	return holders[0], nil
 }
 
-func giveUpIssuing(s source, u *rollchange.Issuing, p *Poll, refusal error) error {
+func giveUpIssuing(tx *store.Tables, u *rollchange.Issuing, p *Poll, refusal error) error {
 	if u.Replaces == nil {
 		p.Notice = u.Voters[0].Label() + " was not added. " + Explain(refusal)
 		return nil
 	}
-	old, err := replacedMember(s, u, p)
+	old, err := replacedMember(tx, u, p)
 	p.Notice = old.Label() + " was not given a new link. " + Explain(refusal)
 	return err
 }

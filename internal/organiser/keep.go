@@ -4,7 +4,6 @@ import (
 	"archive/zip"
 	"context"
 	"crypto/ed25519"
-	"database/sql"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,30 +15,10 @@ import (
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 )
-
-// An Archive is the file with which anyone can audit a poll after the network has dropped its ballots.
-type Archive struct {
-	Path string `json:"path,omitempty"`
-	// Lost says that the file has gone or been damaged, and is yet to be saved again.
-	Lost bool `json:"lost,omitempty"`
-	// Missing is how many parts the network could not supply. They are asked for again until UntilMs.
-	Missing int   `json:"missing,omitempty"`
-	UntilMs int64 `json:"until_ms,omitempty"`
-	TriedMs int64 `json:"tried_ms,omitempty"`
-	// Released says that the file has a locked result's release, unless it is Stale.
-	Released bool `json:"released,omitempty"`
-	// Stale says that a release or a gateway's count has been logged since the file was saved.
-	Stale   bool   `json:"stale,omitempty"`
-	Trouble string `json:"trouble,omitempty"`
-	// Audit is the verdict of a full audit of the file as it now is, and Finding the first thing that was wrong.
-	Audit   audit.Verdict `json:"audit,omitempty"`
-	Finding string        `json:"finding,omitempty"`
-}
-
-func (a *Archive) lacksRelease() bool { return a.Released && a.Stale && a.Path != "" }
 
 // keep saves a complete poll's result, then its archive, and then audits that.
 func (d *Desk) keep(ctx context.Context, p *Poll) {
@@ -53,7 +32,7 @@ func (d *Desk) keep(ctx context.Context, p *Poll) {
 	}
 	d.lookForRelease(ctx, c, p)
 	archive, now := p.Archive, time.Now().UnixMilli()
-	archive.UntilMs = p.job.GetFinal().GetTimeMs() + c.Genesis().RetentionMs
+	archive.UntilMs = p.Job.GetFinal().GetTimeMs() + c.Genesis().RetentionMs
 	if archive.TriedMs > now { // the clock was fast then
 		archive.TriedMs = 0
 	}
@@ -64,14 +43,14 @@ func (d *Desk) keep(ctx context.Context, p *Poll) {
 	switch {
 	case archive.Path != "" && archive.Audit == "":
 		auditArchive(ctx, c.Genesis(), key, &archive)
-	case archive.TriedMs > archive.UntilMs && !archive.lacksRelease(): // a release is kept for good
+	case archive.TriedMs > archive.UntilMs && !archive.LacksRelease(): // a release is kept for good
 		return
 	case !p.HasResult:
 		err = d.saveResult(ctx, c, key, p)
 		if isFinal(err) {
 			archive.TriedMs = now
 		}
-	case archive.Lost && client.Outlived(c.Genesis(), p.job): // one that was saved now would have no ballots
+	case archive.Lost && client.Outlived(c.Genesis(), p.Job): // one that was saved now would have no ballots
 		return
 	case whole, now < archive.TriedMs+deferral.Milliseconds():
 		return
@@ -90,7 +69,7 @@ func (d *Desk) keep(ctx context.Context, p *Poll) {
 
 // noteArchive leaves a record that has got another file meanwhile, as by a restore.
 func (d *Desk) noteArchive(was *Poll, archive Archive) error {
-	return d.set(was.ID, func(p *Poll) {
+	return d.db.Set(was.ID, func(p *Poll) {
 		if p.Archive.Path == was.Archive.Path {
 			p.Archive = archive
 		}
@@ -99,34 +78,34 @@ func (d *Desk) noteArchive(was *Poll, archive Archive) error {
 
 // checkSameEnd refuses the record of another poll that has got this one's number, or of this one if it has since ended anew.
 func (d *Desk) checkSameEnd(p *Poll, job *api.Job) error {
-	if d.checkSamePoll(p, job) != nil || !p.endsAs(job) {
+	if d.checkSamePoll(p, job) != nil || !endsAs(p, job) {
 		return problemf("The network's poll %d is now another, or has ended otherwise, as can be after a reset. What was saved here is unchanged.", p.Number)
 	}
 	return nil
 }
 
-func (p *Poll) endsAs(job *api.Job) bool {
-	return job.GetFinal().GetTimeMs() == p.job.GetFinal().GetTimeMs()
+func endsAs(p *Poll, job *api.Job) bool {
+	return job.GetFinal().GetTimeMs() == p.Job.GetFinal().GetTimeMs()
 }
 
 // notesIn is how many of the gateways that did not release a poll have logged what they left in line.
-func (p *Poll) notesIn(signs observing.ShutOut) int {
-	return len(seal.Examine(p.job, nil).Unknown) - len(signs.Unknown)
+func notesIn(p *Poll, signs observing.ShutOut) int {
+	return len(seal.Examine(p.Job, nil).Unknown) - len(signs.Unknown)
 }
 
 // hasLateNote reports whether a gateway has logged what it left in line since the result was saved.
 // One may do that at any time, so this goes on looking, though ever more seldom.
 func (d *Desk) hasLateNote(ctx context.Context, c *client.Client, p *Poll) bool {
-	age := time.Since(time.UnixMilli(p.job.GetFinal().GetTimeMs()))
-	hasAll := p.Notes >= p.notesIn(observing.ShutOut{})
+	age := time.Since(time.UnixMilli(p.Job.GetFinal().GetTimeMs()))
+	hasAll := p.Notes >= notesIn(p, observing.ShutOut{})
 	if !p.HasResult || hasAll || d.notesSought.within(p.ID, min(age/10, deferral)) {
 		return false
 	}
 	d.notesSought.note(p.ID)
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	signs, err := observing.New(c).ShutOut(ctx, p.job)
-	return err == nil && p.notesIn(signs) > p.Notes
+	signs, err := observing.New(c).ShutOut(ctx, p.Job)
+	return err == nil && notesIn(p, signs) > p.Notes
 }
 
 // saveResult replaces an earlier result only with one that has more of the gateways' counts.
@@ -157,11 +136,11 @@ func (d *Desk) putResult(p *Poll, result *observing.Result) error {
 	if err != nil {
 		return err
 	}
-	return d.change(p.ID, func(tx *sql.Tx, p *Poll) error {
-		if !p.endsAs(result.Job) { // the archive is held to the end that the result is of
-			err = p.setJob(result.Job)
+	return d.db.Change(p.ID, func(tx *store.Tables, p *Poll) error {
+		if !endsAs(p, result.Job) { // the archive is held to the end that the result is of
+			err = p.SetJob(result.Job)
 		}
-		notes := p.notesIn(result.ShutOut)
+		notes := notesIn(p, result.ShutOut)
 		if p.HasResult && notes <= p.Notes {
 			return nil
 		}
@@ -173,7 +152,7 @@ func (d *Desk) putResult(p *Poll, result *observing.Result) error {
 		}
 		p.HasResult, p.Notes = true, notes
 		for extension, content := range forms {
-			err = errors.Join(err, putResult(tx, p.ID, extension, content))
+			err = errors.Join(err, tx.Files.PutResult(p.ID, extension, content))
 		}
 		return err
 	})
@@ -188,14 +167,14 @@ func (d *Desk) wasProved(id string) bool {
 
 // Result returns a checked result as it was rendered.
 func (d *Desk) Result(id, extension string) ([]byte, error) {
-	p, err := getPoll(d.db, id)
+	p, err := d.db.Polls.Get(id)
 	if err != nil {
 		return nil, err
 	}
 	if p.Stage() == Failed { // a reset can fail a poll whose result was saved
-		return nil, problemf("This poll has no result. %s", p.summary().Failure)
+		return nil, problemf("This poll has no result. %s", summaryOf(p).Failure)
 	}
-	content, err := getResult(d.db, id, extension)
+	content, err := d.db.Files.Result(id, extension)
 	if err == nil && content == nil {
 		return nil, Problem("This poll has no result yet.")
 	}

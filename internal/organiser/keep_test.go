@@ -81,12 +81,12 @@ func TestAnArchiveIsTriedAgainAfterAClockThatWasFast(t *testing.T) {
 	o.config.Render = func(*observing.Result) (map[string][]byte, error) { return nil, nil }
 	o.open()
 	o.stop()
-	p, err := getPoll(o.db, o.id)
+	p, err := o.db.Polls.Get(o.id)
 	o.must(err)
-	p.job.Stage, p.job.Final = api.Stage_STAGE_COMPLETE, &api.Final{TimeMs: time.Now().UnixMilli()}
+	p.Job.Stage, p.Job.Final = api.Stage_STAGE_COMPLETE, &api.Final{TimeMs: time.Now().UnixMilli()}
 	p.HasResult, p.Archive.TriedMs = true, time.Now().AddDate(1, 0, 0).UnixMilli()
 	o.keep(t.Context(), p)
-	p, err = getPoll(o.db, o.id)
+	p, err = o.db.Polls.Get(o.id)
 	o.must(err)
 	if since := time.Since(time.UnixMilli(p.Archive.TriedMs)); since < 0 || since > time.Hour {
 		t.Errorf("it was not tried: %+v", p.Archive)

@@ -27,8 +27,8 @@ func TestAnEarlierResetFailsNoDraft(t *testing.T) {
 		if o.must(err); p.ResetMs != 0 {
 			t.Error("the draft is marked as lost")
 		}
-		o.must(o.set(o.id, func(p *Poll) { // as version 3.0 stored it
-			p.setJob(&api.Job{Stage: api.Stage_STAGE_FAILED, Final: &api.Final{Failure: api.Failure_FAILURE_LEDGER_RESET}})
+		o.must(o.db.Set(o.id, func(p *Poll) { // as version 3.0 stored it
+			p.SetJob(&api.Job{Stage: api.Stage_STAGE_FAILED, Final: &api.Final{Failure: api.Failure_FAILURE_LEDGER_RESET}})
 		}))
 		o.must(o.launching(t.Context()))
 		o.run()

@@ -3,13 +3,13 @@ package organiser
 import (
 	"context"
 	"crypto/ed25519"
-	"database/sql"
 	"errors"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -52,7 +52,7 @@ func (d *Desk) Launch(ctx context.Context, id string, most uint64) error {
 			return err
 		}
 	}
-	err = d.changeIn(Draft, id, func(tx *sql.Tx, now *Poll) error {
+	err = d.db.ChangeIn(Draft, id, func(tx *store.Tables, now *Poll) error {
 		now.Plan, now.Reading = p.Plan, p.Reading
 		now.Number, now.Request, now.Registrar, now.Notice = number, request, proposed.registrar.Seed(), ""
 		if number != 0 {
@@ -62,7 +62,7 @@ func (d *Desk) Launch(ctx context.Context, id string, most uint64) error {
 			now.Admitted = proposed.crowds.Size()
 			return nil
 		}
-		return now.enrol(tx, rollchange.Numbered(proposed.voters, 0, organising.ShuffledNumbers(proposed.registrar, len(proposed.voters))))
+		return tx.Members.Enrol(now, rollchange.Numbered(proposed.voters, 0, organising.ShuffledNumbers(proposed.registrar, len(proposed.voters))))
 	})
 	if err != nil {
 		return err
@@ -99,7 +99,7 @@ func (d *Desk) findEarlierLaunch(ctx context.Context, c *client.Client, p *Poll,
 }
 
 func (d *Desk) signRequest(ctx context.Context, c *client.Client, key ed25519.PrivateKey, p *Poll, proposed *proposal, most uint64) ([]byte, error) {
-	quote, err := p.quote(ctx, c, proposed.spec)
+	quote, err := quoteFor(ctx, c, p, proposed.spec)
 	if err != nil {
 		return nil, err
 	}
@@ -131,7 +131,7 @@ func (d *Desk) signRequest(ctx context.Context, c *client.Client, key ed25519.Pr
 
 // settleLaunch makes a launching poll a real one, or a draft again. It needs d.acting.
 func (d *Desk) settleLaunch(ctx context.Context, id string) error {
-	p, err := getPoll(d.db, id)
+	p, err := d.db.Polls.Get(id)
 	if err != nil || p.Stage() != Launching {
 		return err
 	}
@@ -151,7 +151,7 @@ func (d *Desk) settleLaunch(ctx context.Context, id string) error {
 	if number == 0 && api.ReasonOf(refusal) == api.Reason_REASON_DUPLICATE {
 		return api.Refuse(api.Reason_REASON_UNAVAILABLE, "another copy of this console has launched the poll, and the gateways do not list it yet")
 	}
-	err = d.change(id, func(tx *sql.Tx, p *Poll) error {
+	err = d.db.Change(id, func(tx *store.Tables, p *Poll) error {
 		p.Number, p.Request, p.Trouble = number, nil, ""
 		if number != 0 && refusal != nil {
 			p.Notice = launchedBefore
@@ -163,8 +163,7 @@ func (d *Desk) settleLaunch(ctx context.Context, id string) error {
 		if p.Standing != nil && !p.IsRoll {
 			return nil
 		}
-		_, err := tx.Exec("DELETE FROM members WHERE roll = ?", p.rollID)
-		return err
+		return tx.Members.Clear(p)
 	})
 	if err == nil && number == 0 {
 		return refusal
@@ -211,7 +210,7 @@ func (d *Desk) asRequester(ctx context.Context, id string, act func(context.Cont
 	if err != nil {
 		return err
 	}
-	p, err := getPoll(d.db, id)
+	p, err := d.db.Polls.Get(id)
 	if err != nil {
 		return err
 	}

@@ -165,7 +165,7 @@ func TestOneGatewayMakesTheOrganiserPayTwice(t *testing.T) {
 func TestAGatewayIsItsOwnWitnessInTheConsole(t *testing.T) {
 	t.Parallel()
 	o, network := newLoneOffice(t)
-	_, err := o.db.Exec(`UPDATE settings SET value = seal(json_set(CAST(unseal(value) AS TEXT), '$.gateways', json('[]'))) WHERE name = 'network'`)
+	_, err := o.db.TestingOnlyDB().Exec(`UPDATE settings SET value = seal(json_set(CAST(unseal(value) AS TEXT), '$.gateways', json('[]'))) WHERE name = 'network'`)
 	o.must(err)
 	listed, _ := url.Parse(network.GatewayURLs()[0])
 	alias := httptest.NewServer(httputil.NewSingleHostReverseProxy(listed))
@@ -263,7 +263,7 @@ func TestADraftThatVersion2LaunchedWithOtherSpellingsIsPaidOnce(t *testing.T) {
 			file += address(voter) + "," + groups[voter%len(groups)] + "\n"
 		}
 		o.must(o.Import(o.id, "roll.csv", []byte(file)))
-		o.must(o.set(o.id, func(p *Poll) { p.Reading.GroupsAsWritten = asWritten }))
+		o.must(o.db.Set(o.id, func(p *Poll) { p.Reading.GroupsAsWritten = asWritten }))
 		o.must(o.Launch(t.Context(), o.id, funds))
 	}
 	var backup bytes.Buffer

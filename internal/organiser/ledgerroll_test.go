@@ -81,7 +81,7 @@ func otherList(o *office) {
 	openWithSpares(o)
 	told, misled := o.elsewhere(), o.elsewhere()
 	o.must(o.Replace(o.Context(), o.id, 5, "right@example.org"))
-	moved, err := getVoter(o.db, o.id, 5)
+	moved, err := o.db.Voters.Get(o.id, 5)
 	o.must(err)
 
 	o.refused(told.add("right@example.org"), asks)
@@ -131,10 +131,10 @@ func twoDesksAtOnce(o *office) {
 func newLinksInvited(o *office) {
 	o.open()
 	o.mailbox(func(mailbox.Message) error { return nil })
-	o.must(o.Invite(o.id))
+	o.must(o.Outbox.Invite(o.id))
 	allSent := func(s Status) bool { return s.Messages["sent"] == 30 }
 	o.await(allSent)
-	o.must(o.Pause(o.id, true))
+	o.must(o.Outbox.Pause(o.id, true))
 	restore := o.backUp()
 	o.must(o.Replace(o.Context(), o.id, 5, "right@example.org"))
 	link := o.link(5)
@@ -151,9 +151,9 @@ func newLinksInvited(o *office) {
 func withdrawnElsewhere(o *office) {
 	openWithSpares(o)
 	o.must(o.Replace(o.Context(), o.id, 4, address(4))) // so the ledger has this very list
-	p, err := getPoll(o.db, o.id)
+	p, err := o.db.Polls.Get(o.id)
 	o.must(err)
-	v, err := getVoter(o.db, o.id, 5)
+	v, err := o.db.Voters.Get(o.id, 5)
 	o.must(err)
 	o.must(organising.New(o.config.Client).Revoke(o.Context(), o.registrar(p), p.Number, v.Serial))
 	o.refused(o.Replace(o.Context(), o.id, 5, address(5)), "for good")
@@ -164,7 +164,7 @@ func withdrawnElsewhere(o *office) {
 func rowsLeftOut(o *office) {
 	openWithSpares(o)
 	o.must(o.vote(o.link(7)))
-	o.must(o.set(o.id, func(p *Poll) { p.NextLeaf = 1 << 40 }))
+	o.must(o.db.Set(o.id, func(p *Poll) { p.NextLeaf = 1 << 40 }))
 	o.run()
 	o.await(func(Status) bool {
 		voted, err := o.Voters(o.id, "voted", "")

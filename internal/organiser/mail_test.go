@@ -2,7 +2,6 @@ package organiser
 
 import (
 	"bytes"
-	"database/sql"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +11,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/organiser/outbox"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
 
 func TestEachMessageGoesOnce(t *testing.T) {
@@ -23,7 +24,6 @@ func TestEachMessageGoesOnce(t *testing.T) {
 		"an unconfirmed message goes twice at most": neverConfirmed,
 		"unconfirmed messages use the daily limit":  unconfirmedUseTheLimit,
 		"a new display name needs no test":          renamedSender,
-		"a closed connection is opened again":       closedBetweenMessages,
 	})
 }
 
@@ -34,16 +34,16 @@ func leaverInLine(o *office) {
 	o.stop()
 	refusals := 0
 	o.mailbox(func(m mailbox.Message) error {
-		if m.To == "me@example.org" || refusals == maxRefusals {
+		if m.To == "me@example.org" || refusals == outbox.MaxRefusals {
 			return nil
 		}
 		refusals++
 		return &smtp.SMTPError{Code: 550, Message: "over the limit"}
 	})
-	o.must(o.Invite(o.id))
+	o.must(o.Outbox.Invite(o.id))
 	o.sendFor(o.reopen(), 5*time.Second)
 	o.must(o.AmendMember(o.Context(), o.id, 0, nil))
-	o.must(o.Pause(o.id, false))
+	o.must(o.Outbox.Pause(o.id, false))
 	o.sendFor(o.reopen(), time.Minute)
 	if s := o.status(); s.Messages["sent"] != 29 || s.MailTrouble != "" {
 		o.Errorf("the messages are %v: %s", s.Messages, s.MailTrouble)
@@ -60,8 +60,8 @@ func (o *office) twoInviting() (first string) {
 		o.stop()
 	}
 	o.mailbox(takeAll)
-	o.must(o.Invite(first))
-	o.must(o.Invite(second))
+	o.must(o.Outbox.Invite(first))
+	o.must(o.Outbox.Invite(second))
 	return first
 }
 
@@ -74,9 +74,9 @@ func pollsTakeTurns(o *office) {
 }
 
 func pollWithNoSite(o *office) {
-	o.must(o.change(o.twoInviting(), func(_ *sql.Tx, p *Poll) error {
-		p.job.Requested.Gateways = nil
-		return p.setJob(p.job)
+	o.must(o.db.Change(o.twoInviting(), func(_ *store.Tables, p *Poll) error {
+		p.Job.Requested.Gateways = nil
+		return p.SetJob(p.Job)
 	}))
 	o.sendFor(o.reopen(), time.Minute)
 	if s := o.status(); s.Messages["sent"] != 30 {
@@ -88,14 +88,14 @@ func limitOutlastsMessages(o *office) {
 	o.open()
 	o.stop()
 	box := o.mailbox(takeAll)
-	settings, err := o.Mail()
+	settings, err := o.Outbox.Mail()
 	o.must(err)
 	settings.PerDay = 10
-	o.must(o.SetMail(settings))
+	o.must(o.Outbox.SetMail(settings))
 	var backup bytes.Buffer
 	o.must(o.Backup(&backup, passphrase))
 	invite := func(after string) {
-		o.must(o.Invite(o.id))
+		o.must(o.Outbox.Invite(o.id))
 		o.sendFor(o.reopen(), 5*time.Second)
 		if sent := len(box.Messages()) - 1; sent != 10 {
 			o.Fatalf("%d messages have gone after %s", sent, after)
@@ -131,7 +131,7 @@ func neverConfirmed(o *office) {
 		copies <- m.To
 		return &smtp.SMTPError{Code: 1, EnhancedCode: smtp.NoEnhancedCode, Message: "which is no reply"}
 	})
-	o.must(o.Invite(o.id))
+	o.must(o.Outbox.Invite(o.id))
 	o.sendFor(o.reopen(), 20*time.Minute)
 	v, err := o.Voters(o.id, "failed", "")
 	o.must(err)
@@ -151,11 +151,11 @@ func unconfirmedUseTheLimit(o *office) {
 		copies <- m.To
 		return &smtp.SMTPError{Code: 1, EnhancedCode: smtp.NoEnhancedCode, Message: "which is no reply"}
 	})
-	settings, err := o.Mail()
+	settings, err := o.Outbox.Mail()
 	o.must(err)
 	settings.PerDay = 3
-	o.must(o.SetMail(settings))
-	o.must(o.Invite(o.id))
+	o.must(o.Outbox.SetMail(settings))
+	o.must(o.Outbox.Invite(o.id))
 	for range 2 {
 		if o.sendFor(o.reopen(), 5*time.Minute); len(copies) != settings.PerDay {
 			o.Fatalf("the server has taken %d", len(copies))
@@ -163,30 +163,15 @@ func unconfirmedUseTheLimit(o *office) {
 	}
 }
 
-func closedBetweenMessages(o *office) {
-	o.open()
-	o.stop()
-	box := o.mailbox(takeAll)
-	o.must(o.Invite(o.id))
-	s := &sender{Desk: o.Desk}
-	defer s.hangUp()
-	s.step(o.Context())
-	s.connection.Close()
-	s.step(o.Context())
-	if trouble := o.status().MailTrouble; trouble != "" || len(box.Messages()) != 1+2 {
-		o.Errorf("%d messages went: %s", len(box.Messages()), trouble)
-	}
-}
-
 func renamedSender(o *office) {
 	o.open()
 	o.mailbox(takeAll)
 	for _, from := range []string{"Our Club <polls@example.org>", "Our Club <other@example.org>"} {
-		settings, err := o.Mail()
+		settings, err := o.Outbox.Mail()
 		o.must(err)
 		settings.From = from
-		o.must(o.SetMail(settings))
-		if settings, _ = o.Mail(); settings.Tested != strings.Contains(from, "polls@") {
+		o.must(o.Outbox.SetMail(settings))
+		if settings, _ = o.Outbox.Mail(); settings.Tested != strings.Contains(from, "polls@") {
 			o.Errorf("from %s, tested is %t", from, settings.Tested)
 		}
 	}
@@ -236,11 +221,12 @@ func TestLinksFollowTheGateways(t *testing.T) {
 func TestAVoteThatAnOldConsolePassedOverIsFound(t *testing.T) {
 	t.Parallel()
 	onCarriedPoll(t, func(t *testing.T, o *office, _ *devnet.Network) {
-		o.must(o.change(o.id, func(tx *sql.Tx, p *Poll) error {
+		o.must(o.db.Change(o.id, func(tx *store.Tables, p *Poll) error {
 			p.Marked = 0
-			_, err := tx.Exec("DELETE FROM turnout WHERE serial = 1")
-			return err
+			return nil
 		}))
+		_, err := o.db.TestingOnlyDB().Exec("DELETE FROM turnout WHERE serial = 1")
+		o.must(err)
 		o.refreshed.forget(o.id)
 		for range 3 {
 			o.must(o.Refresh(t.Context(), o.id))

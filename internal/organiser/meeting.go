@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"database/sql"
 	"errors"
 	"slices"
 	"sync"
@@ -18,6 +17,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -54,7 +54,7 @@ func (d *Desk) NewMotion(front string, m Motion) (string, error) {
 
 // checkMotion goes by the store's members. If the network has others, the review says so.
 func (d *Desk) checkMotion(front string, p *Poll) error {
-	if p, err := getPoll(d.db, front); err != nil || p.Standing == nil {
+	if p, err := d.db.Polls.Get(front); err != nil || p.Standing == nil {
 		return rollchange.ErrNotStanding
 	}
 	e, err := d.electorate(front)
@@ -63,7 +63,7 @@ func (d *Desk) checkMotion(front string, p *Poll) error {
 	}
 	c, err := d.connect()
 	if err == nil {
-		_, err = p.request(c.Genesis(), func(written plan.Poll) (*api.JobSpec, error) { return motionSpec(written, e) })
+		_, err = requestOf(p, c.Genesis(), func(written plan.Poll) (*api.JobSpec, error) { return motionSpec(written, e) })
 	}
 	return err
 }
@@ -81,8 +81,8 @@ func motionSpec(written plan.Poll, e plan.Electorate) (*api.JobSpec, error) {
 	return spec, err
 }
 
-// quote prices a draft's request. A motion asks that it may be set aside, if the network has that rule.
-func (p *Poll) quote(ctx context.Context, c *client.Client, spec *api.JobSpec) (*organising.Quote, error) {
+// quoteFor prices a draft's request. A motion asks that it may be set aside, if the network has that rule.
+func quoteFor(ctx context.Context, c *client.Client, p *Poll, spec *api.JobSpec) (*organising.Quote, error) {
 	if p.InMeeting {
 		edition, err := client.Read(ctx, c, func(ctx context.Context, g *client.Gateway) (uint32, error) {
 			status, err := g.Ledger.GetStatus(ctx, new(api.GetStatusRequest))
@@ -108,46 +108,46 @@ type Quorum struct {
 	Met    bool   `json:"met"`
 }
 
-// quorum returns nil if the poll has none.
-func (p *Poll) quorum() *Quorum {
-	spec := p.job.Spec()
+// quorumOf returns nil if the poll has none.
+func quorumOf(p *Poll) *Quorum {
+	spec := p.Job.Spec()
 	if spec.GetQuorum() == 0 {
 		return nil
 	}
-	cast, decimals := cmp.Or(p.job.GetFinal().GetTurnout(), p.job.GetTurnout()).GetWeight(), count.Decimals(spec.GetWeightDecimals())
+	cast, decimals := cmp.Or(p.Job.GetFinal().GetTurnout(), p.Job.GetTurnout()).GetWeight(), count.Decimals(spec.GetWeightDecimals())
 	return &Quorum{Needed: count.Format(spec.GetQuorum(), decimals), Cast: count.Format(cast, decimals), Met: cast >= spec.GetQuorum()}
 }
 
 // newsMs is when the chair last opened the poll, moved its close or set it aside, by the ledger's clock.
-func (p *Poll) newsMs() int64 {
-	if p.job.WasSetAside() {
-		return p.job.GetFinal().GetTimeMs()
+func newsMs(p *Poll) int64 {
+	if p.Job.WasSetAside() {
+		return p.Job.GetFinal().GetTimeMs()
 	}
-	if moves := p.job.GetMoves(); len(moves) > 0 {
+	if moves := p.Job.GetMoves(); len(moves) > 0 {
 		return moves[len(moves)-1].GetTimeMs()
 	}
-	return p.job.GetRequested().GetTimeMs()
+	return p.Job.GetRequested().GetTimeMs()
 }
 
 func (d *Desk) addDraftOn(front string, p *Poll) (string, error) {
 	d.newDrafts.Store(p.ID, nil)
-	return p.ID, d.changeIn(Voting, front, func(tx *sql.Tx, front *Poll) error {
+	return p.ID, d.db.ChangeIn(Voting, front, func(tx *store.Tables, front *Poll) error {
 		if !front.IsRoll {
 			return rollchange.ErrNotStanding
 		}
 		p.Roll, p.Plan.Organiser, p.Plan.Contact = front.Roll, front.Plan.Organiser, front.Plan.Contact
 		p.Plan.Committee, p.Plan.Unlisted, p.Plan.VotesMayShow = front.Plan.Committee, front.Plan.Unlisted, p.Plan.VotesMayShow || front.Plan.VotesMayShow
-		return putPoll(tx, p)
+		return tx.Polls.Put(p)
 	})
 }
 
 // PollsOn is [Desk.List] for a standing roll. Its own row comes last.
 func (d *Desk) PollsOn(front string) ([]Status, error) {
-	p, err := getPoll(d.db, front)
+	p, err := d.db.Polls.Get(front)
 	if err != nil {
 		return nil, err
 	}
-	return d.summaries(queryPolls(d.db, "WHERE roll = ? ORDER BY rowid DESC", p.rollID))
+	return d.summaries(d.db.Polls.OnRoll(p))
 }
 
 // proposeOnRoll goes by the roll as it was last read. The request names that revision, so the network refuses it if there is a later one.
@@ -159,7 +159,7 @@ func (d *Desk) proposeOnRoll(p *Poll, g *client.Genesis) (*proposal, error) {
 	if err := p.Plan.CheckWeightsOn(e); err != nil {
 		return nil, problemf("%s Change those members' weights; or, in this vote's settings, count each member once or accept that votes may show.", sentence(err.Error()))
 	}
-	spec, err := p.request(g, func(written plan.Poll) (*api.JobSpec, error) { return written.SpecOn(e) })
+	spec, err := requestOf(p, g, func(written plan.Poll) (*api.JobSpec, error) { return written.SpecOn(e) })
 	return &proposal{spec: spec, details: p.Plan.Details(), registrar: d.registrar(p), crowds: e.Crowds, draft: p.ID}, err
 }
 
@@ -172,7 +172,7 @@ func (d *Desk) findLaunch(ctx context.Context, c *client.Client, p *Poll, accoun
 		return 0, nil
 	}
 	// The polls of a standing roll share its registrar, so only the nonce tells which is this one.
-	known, err := queryPolls(d.db, "WHERE roll = ?", p.rollID)
+	known, err := d.db.Polls.OnRoll(p)
 	if err != nil {
 		return 0, err
 	}
@@ -184,7 +184,7 @@ func (d *Desk) findLaunch(ctx context.Context, c *client.Client, p *Poll, accoun
 
 // AwaitOpening notes a launched poll's key as soon as there is one, where [Desk.Run] would take a few seconds more.
 func (d *Desk) AwaitOpening(ctx context.Context, id string) error {
-	p, err := getPoll(d.db, id)
+	p, err := d.db.Polls.Get(id)
 	if err != nil || p.Stage() != Opening {
 		return err
 	}
@@ -203,7 +203,7 @@ func (d *Desk) awaitResults(ctx context.Context) {
 	defer waits.Wait()
 	var begun moments
 	d.visit(ctx, func(ctx context.Context, p *Poll) {
-		if d.config.Render != nil && p.isClosing() && !begun.within(p.ID, patience) {
+		if d.config.Render != nil && isClosing(p) && !begun.within(p.ID, patience) {
 			begun.note(p.ID)
 			waits.Go(func() { d.awaitResult(ctx, p) })
 		}
@@ -211,10 +211,10 @@ func (d *Desk) awaitResults(ctx context.Context) {
 }
 
 // isClosing does not trust this computer's clock to the second if the close was brought forward.
-func (p *Poll) isClosing() bool {
-	left := time.Until(p.closes())
-	if moves := organising.Moves(p.job); len(moves) > 0 && p.closes().Before(moves[len(moves)-1].From) {
-		return !p.job.GetStage().Final() && left.Abs() < deferral
+func isClosing(p *Poll) bool {
+	left := time.Until(p.Closes())
+	if moves := organising.Moves(p.Job); len(moves) > 0 && p.Closes().Before(moves[len(moves)-1].From) {
+		return !p.Job.GetStage().Final() && left.Abs() < deferral
 	}
 	return p.Stage() == Voting && left < 2*pace
 }

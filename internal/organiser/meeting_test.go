@@ -14,6 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
 
 // survives loses the reply to a call's write, and then restarts the desk, which must finish the work.
@@ -44,7 +45,7 @@ func (o *office) makeRollCalmly() string {
 }
 
 func (o *office) draftRoll() {
-	file, err := getFile(o.db, o.id, rollFile)
+	file, err := o.db.Files.Get(o.id, store.RollFile)
 	o.must(err)
 	o.id, err = o.NewRoll(plan.Poll{Title: "Club", Committee: 3})
 	o.must(err)
@@ -63,7 +64,7 @@ func TestAMeetingSurvivesALostReplyAtEachStep(t *testing.T) {
 	o, _ := newLoneOffice(t)
 	front := o.makeRoll()
 	box := o.mailbox(func(mailbox.Message) error { return nil })
-	o.must(o.Invite(front))
+	o.must(o.Outbox.Invite(front))
 	sent := func(n int) func(Status) bool {
 		return func(s Status) bool { return len(box.Messages()) >= 1+n && !s.HasMailToSend() }
 	}
@@ -83,7 +84,7 @@ func TestAMeetingSurvivesALostReplyAtEachStep(t *testing.T) {
 	}
 	o.must(o.voteIn(number, renewed))
 	closes := time.UnixMilli(o.await(isOpen).ClosesMs)
-	o.must(o.Remind(o.id, closes.Add(-10*time.Minute)))
+	o.must(o.Outbox.Remind(o.id, closes.Add(-10*time.Minute)))
 	extend := func(ctx context.Context) error { return o.Extend(ctx, o.id, closes.Add(10*time.Minute)) }
 	o.survives(extend, func(s Status) bool { return s.Reminders[0].DueMs == closes.UnixMilli() })
 	o.must(extend(t.Context()))
@@ -130,7 +131,7 @@ func TestARestoredRollMakesNoMotionTwiceAndIsRefusedIfStale(t *testing.T) {
 func TestAReminderKeepsItsDistanceFromTheClose(t *testing.T) {
 	at := func(hour int) time.Time { return time.Unix(int64(hour)*3600, 0) }
 	for _, c := range []struct{ due, to, want int }{{8, 14, 12}, {3, 14, 3}, {8, 9, 7}, {8, 6, 8}} {
-		if got := FollowMoves(at(c.due), []organising.Move{{At: at(5), From: at(10), To: at(c.to)}}); !got.Equal(at(c.want)) {
+		if got := store.FollowMoves(at(c.due), []organising.Move{{At: at(5), From: at(10), To: at(c.to)}}); !got.Equal(at(c.want)) {
 			t.Errorf("%+v: got %v", c, got.Unix()/3600)
 		}
 	}
@@ -158,7 +159,7 @@ func TestAClosingAllowsForTheDistance(t *testing.T) {
 	near, key, err := o.account()
 	o.must(err)
 	wire := new(farLink)
-	far, err := client.New(client.Config{Genesis: near.Genesis(), Gateways: o.poll().sites()[:1], HTTPClient: &http.Client{Transport: wire}})
+	far, err := client.New(client.Config{Genesis: near.Genesis(), Gateways: o.poll().SiteURLs()[:1], HTTPClient: &http.Client{Transport: wire}})
 	o.must(err)
 	defer far.Close()
 	o.await(func(s Status) bool { return s.Voted == 1 })

@@ -1,28 +1,25 @@
 package organiser
 
 import (
-	"context"
-	"crypto/ed25519"
 	"fmt"
 	"maps"
 	"slices"
 
-	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
 // merge makes each of the organiser's merges in its own column, and then joins spellings.
 func (in *Import) merge(r Reading) {
 	unplaced, columns := in.withOneReading(r.Regroup), r.Layout.Groups()
-	if r.mergesEverywhere {
+	if r.MergesEverywhere {
 		unplaced = r.Regroup
 	}
 	if len(columns) == 0 {
 		return
 	}
 	in.roll = in.Regroup(in.roll, func(voters roll.Roll) roll.Roll {
-		r.move(voters, unplaced)
-		r.move(voters, r.Merges[columns[0]])
+		moveGroups(r, voters, unplaced)
+		moveGroups(r, voters, r.Merges[columns[0]])
 		if columns = columns[1:]; r.GroupsAsWritten {
 			return voters
 		}
@@ -50,8 +47,8 @@ func (in *Import) withOneReading(merges map[string]string) map[string]string {
 	return kept
 }
 
-// move takes every spelling of a merged group, since the one that is shown can change as rows are left out.
-func (r Reading) move(voters roll.Roll, merges map[string]string) {
+// moveGroups takes every spelling of a merged group, since the one that is shown can change as rows are left out.
+func moveGroups(r Reading, voters roll.Roll, merges map[string]string) {
 	if len(merges) == 0 {
 		return
 	}
@@ -67,18 +64,4 @@ func (r Reading) move(voters roll.Roll, merges map[string]string) {
 			voters[i].Group = name
 		}
 	}
-}
-
-// findLaunchOfVersion3 is [Desk.findLaunchOfVersion2] for a draft whose merges version 3.0 made in every column.
-func (d *Desk) findLaunchOfVersion3(ctx context.Context, c *client.Client, p *Poll, account ed25519.PrivateKey, proposed *proposal) (uint64, error) {
-	if len(p.Reading.Regroup) == 0 {
-		return 0, nil
-	}
-	merged := *p
-	merged.Reading.mergesEverywhere = true
-	in, err := readRoll(d.db, &merged)
-	if err != nil || in == nil {
-		return 0, err
-	}
-	return d.findLaunchFor(ctx, c, p, account, proposed, in.roll)
 }

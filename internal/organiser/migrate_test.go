@@ -25,6 +25,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -98,19 +99,18 @@ func (o oldOffice) wantConsole() {
 	want := o.account("console")
 	network, err := o.Network()
 	o.must(err)
-	settings, err := o.mail(o.db)
-	o.must(err)
+	settings := o.storedMail()
 	draft, err := o.ReadRoll(want.Draft)
 	o.must(err)
 	if network.Account != want.Account || settings.Password != "the-mail-password" || draft.Voters != 4 {
 		o.Errorf("the account is %s, the mail settings are %+v, and the draft has %d voters", network.Account, settings, draft.Voters)
 	}
-	p, err := getPoll(o.db, want.ID)
+	p, err := o.db.Polls.Get(want.ID)
 	o.must(err)
 	c, err := o.connect()
 	o.must(err)
 	for i, v := range o.wantVoters(want.ID, want.Listed) {
-		if pass := derivePass(c, o.registrar(p), p.job, v.Member); !strings.HasSuffix(want.Links[i], pass.Text()) {
+		if pass := derivePass(c, o.registrar(p), p.Job, v.Member); !strings.HasSuffix(want.Links[i], pass.Text()) {
 			o.Errorf("%s has another link", v.Name)
 		}
 		if (v.Generation == 1) != (v.Name == "Bob") {
@@ -123,7 +123,7 @@ func (o oldOffice) wantConsole() {
 func (o *office) secrets() [][]byte {
 	m, err := o.membership()
 	o.must(err)
-	polls, err := o.polls()
+	polls, err := o.db.Polls.All()
 	o.must(err)
 	all := [][]byte{[]byte("the-mail-password"), m.Seed}
 	for _, p := range polls {
@@ -257,6 +257,10 @@ func (o oldOffice) wantRegister() *Register {
 	return r
 }
 
+func (f *registerFile) asRoll() store.Roll {
+	return store.Roll{Nonce: f.Request, Columns: f.Columns, State: f.state()}
+}
+
 func TestAnOldRegisterIsImportedWhole(t *testing.T) {
 	forOldVersions(t, func(o oldOffice) {
 		o.wantRegister().Close()
@@ -267,7 +271,7 @@ func TestAnOldRegisterIsImportedWhole(t *testing.T) {
 			o.must(errors.Join(err, r.export()))
 			after, exported, err := parseRegisterFile("", o.read(filepath.Base(r.File)), r.header)
 			o.must(err)
-			if diff := cmp.Diff(members, exported) + cmp.Diff(before.asRoll(0), after.asRoll(0), cmp.AllowUnexported(Roll{})); diff != "" {
+			if diff := cmp.Diff(members, exported) + cmp.Diff(before.asRoll(), after.asRoll(), cmp.AllowUnexported(store.Roll{})); diff != "" {
 				o.Errorf("the store does not give back what it took:\n%s", diff)
 			}
 			if poll == 1 && after.Unfinished == nil && after.Revoking == nil {
@@ -297,7 +301,7 @@ func TestALaterVersionsFilesAreRefusedUntouched(t *testing.T) {
 	o := oldOffice{&office{T: t}, unpack(t, "2.1")}
 	db, err := sql.Open("sqlite3", filepath.Join(o.dir, "backup.sqlite"))
 	o.must(err)
-	_, err = db.Exec(fmt.Sprint("PRAGMA user_version = ", format+1))
+	_, err = db.Exec(fmt.Sprint("PRAGMA user_version = ", 1000))
 	o.must(errors.Join(err, db.Close()))
 	later := o.read("backup.sqlite")
 	_, err = Open(Config{Path: filepath.Join(o.dir, "backup.sqlite"), Keys: testKeys})
@@ -332,7 +336,7 @@ func FuzzRegisterFile(f *testing.F) {
 		if err != nil {
 			return
 		}
-		_, again, err := parseRegisterFile("", r.describe(&Poll{Roll: file.asRoll(0)}, members).marshal(), r.header)
+		_, again, err := parseRegisterFile("", r.describe(&Poll{Roll: file.asRoll()}, members).marshal(), r.header)
 		if err != nil || !slices.Equal(members, again) {
 			t.Errorf("%v was written, and %v is read: %v", members, again, err)
 		}

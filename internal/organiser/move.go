@@ -39,25 +39,3 @@ func (d *Desk) moveClose(ctx context.Context, id string, move func(context.Conte
 		return d.noteRecord(id, job)
 	})
 }
-
-// FollowMoves returns when a reminder is due after these moves: as long before the close as it was set for.
-// A move neither puts off one that was due already, nor makes one due at once, which would mail everybody as a poll closes.
-func FollowMoves(due time.Time, moves []organising.Move) time.Time {
-	for _, m := range moves {
-		if moved := due.Add(m.To.Sub(m.From)); due.After(m.At) && moved.After(m.At) {
-			due = moved
-		}
-	}
-	return due
-}
-
-// moveReminders comes before a later record takes the place of the poll's.
-func (p *Poll) moveReminders(later *api.Job) {
-	moves := organising.Moves(later)
-	moves = moves[min(len(p.job.GetMoves()), len(moves)):]
-	for i, r := range p.Reminders {
-		if !r.Done {
-			p.Reminders[i].DueMs = FollowMoves(time.UnixMilli(r.DueMs), moves).UnixMilli()
-		}
-	}
-}

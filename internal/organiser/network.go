@@ -4,12 +4,12 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
-	"database/sql"
 	"encoding/hex"
 	"slices"
 	"strings"
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -72,10 +72,10 @@ func (d *Desk) Join(ctx context.Context, address, id string) error {
 		return problemf("The network at %s has another fingerprint than the one that you were shown. Check the address.", url)
 	}
 	defer d.disconnect()
-	return d.transact(func(tx *sql.Tx) error {
+	return d.db.Transact(func(tx *store.Tables) error {
 		m := membership{Genesis: g.Marshal(), Seed: make([]byte, ed25519.SeedSize)}
 		rand.Read(m.Seed)
-		if err := getSetting(tx, "network", &m); err != nil {
+		if err := tx.Settings.Get("network", &m); err != nil {
 			return err
 		}
 		joined, err := client.ParseGenesis(m.Genesis)
@@ -88,7 +88,7 @@ func (d *Desk) Join(ctx context.Context, address, id string) error {
 		}
 		slices.Sort(m.Gateways)
 		m.Gateways = slices.Compact(m.Gateways)
-		return putSetting(tx, "network", m)
+		return tx.Settings.Put("network", m)
 	})
 }
 
@@ -123,11 +123,16 @@ func (d *Desk) disconnect() {
 }
 
 func (d *Desk) membership() (m membership, err error) {
-	err = getSetting(d.db, "network", &m)
+	err = d.db.Settings.Get("network", &m)
 	if err == nil && len(m.Seed) != ed25519.SeedSize {
 		err = errNotJoined
 	}
 	return m, err
+}
+
+func hasAccount(tx *store.Tables) bool {
+	var m membership
+	return tx.Settings.Get("network", &m) == nil && m.Seed != nil
 }
 
 // account returns a client, and the key that pays for polls.

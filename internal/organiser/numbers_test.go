@@ -21,6 +21,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
 
 func TestOneGatewayUsesUpAllOfAPollsSpareLinks(t *testing.T) {
@@ -70,8 +71,8 @@ func TestAVoterAddedAgainAfterARestoreVotesTwice(t *testing.T) {
 	o.must(o.AddVoter(o.Context(), o.id, late))
 	first := o.link(30)
 	o.await(func(Status) bool {
-		p, err := getPoll(o.db, o.id)
-		return err == nil && p.job.RollSize() == 31
+		p, err := o.db.Polls.Get(o.id)
+		return err == nil && p.Job.RollSize() == 31
 	})
 	restore()
 	o.must(o.Refresh(o.Context(), o.id))
@@ -89,7 +90,7 @@ func TestAVoterAddedAgainAfterARestoreVotesTwice(t *testing.T) {
 // wantALiveLink checks that a voter whose replacement has been settled, one way or the other, can still vote.
 func wantALiveLink(o *office, voter uint32, told string) {
 	o.Helper()
-	o.tend(o.Context(), &Poll{Public: Public{ID: o.id, Number: 1}})
+	o.tend(o.Context(), &Poll{Public: store.Public{ID: o.id, Number: 1}})
 	if err := o.vote(o.link(voter)); err != nil {
 		again := o.Replace(o.Context(), o.id, voter, "right@example.org")
 		if again != nil || o.vote(o.link(voter)) != nil {
@@ -162,8 +163,8 @@ func TestOrganiserRestoredDeskGivesTwoVotersOneLink(t *testing.T) {
 	restore = o.backUp()
 	y := add("y@example.org")
 	o.must(o.Refresh(t.Context(), o.id))
-	if p, _ := getPoll(o.db, o.id); p.job.RollSize() != 32 {
-		t.Errorf("32 voters have links, and the public roll has %d", p.job.RollSize())
+	if p, _ := o.db.Polls.Get(o.id); p.Job.RollSize() != 32 {
+		t.Errorf("32 voters have links, and the public roll has %d", p.Job.RollSize())
 	}
 	restore()
 	if z := add("z@example.org"); z == y {
@@ -455,7 +456,7 @@ func TestALatecomersRareWeightNeedsConsent(t *testing.T) {
 	t.Parallel()
 	o, _ := newLoneOffice(t)
 	o.must(o.Import(o.id, "roll.csv", []byte("email\na@example.org\nb@example.org\nc@example.org\nd@example.org\ne@example.org\n")))
-	o.must(o.set(o.id, func(p *Poll) {
+	o.must(o.db.Set(o.id, func(p *Poll) {
 		spare := uint32(5)
 		p.Plan.VotesMayShow, p.Plan.Spare = false, &spare
 	}))

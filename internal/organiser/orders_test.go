@@ -69,7 +69,7 @@ func newSociety(o *office, seed uint64) *society {
 	}
 	o.must(o.Import(o.id, "list.csv", []byte(file)))
 	s.front = o.makeRollCalmly()
-	s.door = o.doorTo(o.path)
+	s.door = o.doorTo(o.db.Path())
 	return s
 }
 
@@ -97,7 +97,7 @@ func (s *society) holdMotion() (check func()) {
 	}
 	s.await(func(status Status) bool { return status.Voted == want.Voted })
 	s.must(s.CloseNow(s.Context(), id))
-	s.await(func(Status) bool { return s.poll().isOver() })
+	s.await(func(Status) bool { return s.poll().IsOver() })
 	return func() {
 		status, err := s.Status(id)
 		all, allErr := s.Voters(id, "all", "")

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"database/sql"
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -13,6 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
 
 // A command changes a register's roll in steps, since it has a file of passes to write before it is done:
@@ -25,12 +25,12 @@ func (r *Register) Begin(ctx context.Context, request rollchange.Request, to Des
 
 // Redirect gives the unfinished issuing another file.
 func (r *Register) Redirect(file string) error {
-	return r.set(r.ID, func(p *Poll) { p.Issuing.File = file })
+	return r.db.Set(r.ID, func(p *Poll) { p.Issuing.File = file })
 }
 
 // Unfinished returns the issuing that has been begun and is not done, or nil.
 func (r *Register) Unfinished() (*rollchange.Issuing, error) {
-	p, err := getPoll(r.db, r.ID)
+	p, err := r.db.Polls.Get(r.ID)
 	if err != nil {
 		return nil, err
 	}
@@ -49,17 +49,17 @@ func (r *Register) Settle(ctx context.Context, limit Limit) (refusal, err error)
 
 // Passes returns those who are to have an entered issuing's passes, in the roll's order.
 func (r *Register) Passes(u *rollchange.Issuing) ([]Member, error) {
-	p, err := getPoll(r.db, r.ID)
+	p, err := r.db.Polls.Get(r.ID)
 	if err != nil {
 		return nil, err
 	}
-	voters, err := p.holders(r.db, "AND serial >= ? AND serial < ?", u.First, u.End())
-	return slices.DeleteFunc(voters, func(v Member) bool { return slices.Contains(p.Told, v.Serial) || (p.keepsNumbers() && p.LacksLink(v)) }), err
+	voters, err := r.db.Members.List(p, store.WithSerials(u.First, u.End()))
+	return slices.DeleteFunc(voters, func(v Member) bool { return slices.Contains(p.Told, v.Serial) || (p.KeepsNumbers() && p.LacksLink(v)) }), err
 }
 
 // Done forgets the change, once its passes are written.
 func (r *Register) Done() error {
-	return r.set(r.ID, func(p *Poll) {
+	return r.db.Set(r.ID, func(p *Poll) {
 		if p.IsBeingAmended() {
 			p.Columns, p.Standing.Amendment = cmp.Or(p.Standing.Amendment.Columns, p.Columns), nil
 		}
@@ -69,23 +69,22 @@ func (r *Register) Done() error {
 
 // Lacks returns how many added voters, and how many replacements, the register has yet to be told of.
 func (r *Register) Lacks() (voters, replacements int, err error) {
-	p, err := getPoll(r.db, r.ID)
+	p, err := r.db.Polls.Get(r.ID)
 	if err != nil {
 		return 0, 0, err
 	}
-	var known int
-	err = r.db.QueryRow("SELECT count(*) FROM members WHERE roll = ?", p.rollID).Scan(&known)
+	known, err := r.db.Members.Count(p)
 	public := r.bestRoll(p)
-	if err != nil || (known >= int(public.Size) && slices.Equal(p.Revocations, p.Retired()) && len(p.Ledger.Generations) == 0) { // as nearly always, so the roll is not read
+	if err != nil || (known >= public.Size && slices.Equal(p.Revocations, p.Retired()) && len(p.Ledger.Generations) == 0) { // as nearly always, so the roll is not read
 		return 0, 0, err
 	}
-	c, err := r.census(r.db, p, public)
+	c, err := r.census(r.db.Tables, p, public)
 	return c.Unlisted(), len(c.Untold()), err
 }
 
 // RecallVoters is [Desk.Recall] for several. It returns how many were news: none, if the store has outlived a lost register file.
 func (r *Register) RecallVoters(ctx context.Context, voters roll.Roll) (int, error) {
-	return r.recall(ctx, func(_ *sql.Tx, _ *Poll, c rollchange.Census) (int, error) {
+	return r.recall(ctx, func(_ *store.Tables, _ *Poll, c rollchange.Census) (int, error) {
 		if c.Knows(voters) {
 			return 0, nil
 		}
@@ -95,7 +94,7 @@ func (r *Register) RecallVoters(ctx context.Context, voters roll.Roll) (int, err
 
 // RecallPass is [Desk.RecallReplacement] for a voter who is named by number, address or name. It counts as [Register.RecallVoters] does.
 func (r *Register) RecallPass(ctx context.Context, who, address string) (int, error) {
-	return r.recall(ctx, func(tx *sql.Tx, p *Poll, c rollchange.Census) (int, error) {
+	return r.recall(ctx, func(tx *store.Tables, p *Poll, c rollchange.Census) (int, error) {
 		old, isNews, err := c.FindUntold(who)
 		if !isNews {
 			return 0, err
@@ -104,8 +103,8 @@ func (r *Register) RecallPass(ctx context.Context, who, address string) (int, er
 	})
 }
 
-func (r *Register) recall(ctx context.Context, tell func(*sql.Tx, *Poll, rollchange.Census) (int, error)) (news int, err error) {
-	err = r.takeCensus(ctx, r.ID, func(tx *sql.Tx, p *Poll, c rollchange.Census) (err error) {
+func (r *Register) recall(ctx context.Context, tell func(*store.Tables, *Poll, rollchange.Census) (int, error)) (news int, err error) {
+	err = r.takeCensus(ctx, r.ID, func(tx *store.Tables, p *Poll, c rollchange.Census) (err error) {
 		news, err = tell(tx, p, c)
 		return err
 	})

@@ -3,7 +3,6 @@ package organiser
 import (
 	"cmp"
 	"context"
-	"database/sql"
 	"iter"
 	"slices"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
 
 // A Destination is shown a plan, and the revision that it follows, before it is stored. It may set its File and Asked, or refuse it.
@@ -19,7 +19,7 @@ type Destination func(plan rollchange.Plan, revision uint64) error
 // beginChange reads a roll from the network, has the core plan a change to it, and stores that. A standing roll is given by its own row.
 // Nothing else may change the roll meanwhile, so it needs d.acting, or a register's turn. To may be nil.
 func (d *Desk) beginChange(ctx context.Context, id string, request rollchange.Request, to Destination) error {
-	p, err := getPoll(d.db, id)
+	p, err := d.db.Polls.Get(id)
 	if err != nil {
 		return err
 	}
@@ -34,8 +34,8 @@ func (d *Desk) beginChange(ctx context.Context, id string, request rollchange.Re
 		return err
 	}
 	var plan rollchange.Plan
-	err = d.transact(func(tx *sql.Tx) (err error) {
-		if p, err = getPoll(tx, id); err == nil {
+	err = d.db.Transact(func(tx *store.Tables) (err error) {
+		if p, err = tx.Polls.Get(id); err == nil {
 			plan, err = d.planChange(tx, p, request, counted, unsealed)
 		}
 		return err
@@ -50,19 +50,19 @@ func (d *Desk) beginChange(ctx context.Context, id string, request rollchange.Re
 	if err := d.checkNotRevoked(ctx, p, plan.Issuing); err != nil {
 		return err
 	}
-	return d.set(id, func(p *Poll) {
+	return d.db.Set(id, func(p *Poll) {
 		if p.Begin(plan); p.Standing == nil {
 			p.Notice = ""
 		}
 	})
 }
 
-func (d *Desk) planChange(tx *sql.Tx, p *Poll, request rollchange.Request, counted client.Roll, unsealed []*api.Job) (_ rollchange.Plan, err error) {
+func (d *Desk) planChange(tx *store.Tables, p *Poll, request rollchange.Request, counted client.Roll, unsealed []*api.Job) (_ rollchange.Plan, err error) {
 	var unread error
-	r := d.rollOf(p, p.each(tx, &unread), counted)
+	r := d.rollOf(p, tx.Members.Each(p, &unread), counted)
 	if p.Standing != nil {
 		r.Open, err = openPolls(tx, p, unsealed)
-		err = cmp.Or(p.need(Voting), err)
+		err = cmp.Or(p.Need(Voting), err)
 	}
 	if err := cmp.Or(err, p.CheckIdle()); err != nil {
 		return rollchange.Plan{}, err
@@ -72,19 +72,19 @@ func (d *Desk) planChange(tx *sql.Tx, p *Poll, request rollchange.Request, count
 }
 
 func (d *Desk) rollOf(p *Poll, members iter.Seq[Member], counted client.Roll) rollchange.Roll {
-	r := rollchange.Roll{State: &p.State, Job: p.job, Members: members, Counted: counted, Origin: d.origin}
-	if p.keepsNumbers() {
+	r := rollchange.Roll{State: &p.State, Job: p.Job, Members: members, Counted: counted, Origin: d.origin}
+	if p.KeepsNumbers() {
 		r.Registrar = d.registrar(p)
 	}
 	if p.Stage() != Opening { // a poll that is waiting for its key takes changes too
-		r.Shut = p.need(Voting)
+		r.Shut = p.Need(Voting)
 	}
 	return r
 }
 
 // settleChange needs what beginChange does. After an error the change is still under way, and after a refusal it is given up.
 func (d *Desk) settleChange(ctx context.Context, id string, limit Limit) (refusal, err error) {
-	p, err := getPoll(d.db, id)
+	p, err := d.db.Polls.Get(id)
 	switch {
 	case err != nil:
 		return nil, err
@@ -114,21 +114,21 @@ func (d *Desk) readForAmendment(ctx context.Context, front string, request rollc
 }
 
 // openPolls describes those of a standing roll to the core.
-func openPolls(s source, front *Poll, unsealed []*api.Job) (open []rollchange.OpenPoll, _ error) {
-	known, err := front.pollsUnderWay(s)
+func openPolls(tx *store.Tables, front *Poll, unsealed []*api.Job) (open []rollchange.OpenPoll, _ error) {
+	known, err := pollsUnderWay(tx, front)
 	if err != nil {
 		return nil, err
 	}
-	unknown, err := front.unknownPolls(s, unsealed)
+	unknown, err := unknownPolls(tx, front, unsealed)
 	if err != nil {
 		return nil, err
 	}
 	for _, p := range append(known, unknown...) {
-		o := rollchange.OpenPoll{ID: p.ID, Number: p.Number, Spec: p.job.Spec(), Admitted: p.Admitted, LacksTurnout: p.lacksTurnout()}
-		if o.Shifts, err = p.shifts(s); err != nil {
+		o := rollchange.OpenPoll{ID: p.ID, Number: p.Number, Spec: p.Job.Spec(), Admitted: p.Admitted, LacksTurnout: p.LacksTurnout()}
+		if o.Shifts, err = tx.History.Shifts(p); err != nil {
 			return nil, err
 		}
-		if o.Predecessors, err = p.predecessors(s); err != nil {
+		if o.Predecessors, err = tx.History.Predecessors(p); err != nil {
 			return nil, err
 		}
 		open = append(open, o)
@@ -137,19 +137,18 @@ func openPolls(s source, front *Poll, unsealed []*api.Job) (open []rollchange.Op
 }
 
 // pollsUnderWay returns those of a standing roll that were launched, and are not known to have closed.
-func (r *Roll) pollsUnderWay(s source) ([]*Poll, error) {
-	polls, err := queryPolls(s, "WHERE roll = ?", r.rollID)
-	return slices.DeleteFunc(polls, func(p *Poll) bool { return p.IsRoll || p.Stage() == Draft || p.hasClosed() }), err
+func pollsUnderWay(tx *store.Tables, p *Poll) ([]*Poll, error) {
+	polls, err := tx.Polls.OnRoll(p)
+	slices.Reverse(polls)
+	return slices.DeleteFunc(polls, func(p *Poll) bool { return p.IsRoll || p.Stage() == Draft || p.HasClosed() }), err
 }
 
 // unknownPolls returns those that another copy of the store has launched. That changes no member, so this copy still passes for the latest.
-func (r *Roll) unknownPolls(s source, jobs []*api.Job) (unknown []*Poll, err error) {
-	known, err := queryPolls(s, "WHERE roll = ?", r.rollID)
+func unknownPolls(tx *store.Tables, p *Poll, jobs []*api.Job) (unknown []*Poll, err error) {
+	known, err := tx.Polls.OnRoll(p)
 	for _, job := range jobs {
 		if !slices.ContainsFunc(known, func(p *Poll) bool { return p.Number == job.GetId() }) {
-			p := &Poll{Roll: *r, job: job}
-			p.Number = job.GetId()
-			unknown = append(unknown, p)
+			unknown = append(unknown, &Poll{Public: store.Public{Number: job.GetId()}, Roll: p.Roll, Job: job})
 		}
 	}
 	return unknown, err
@@ -157,7 +156,7 @@ func (r *Roll) unknownPolls(s source, jobs []*api.Job) (unknown []*Poll, err err
 
 // readOpenPolls reads who has voted only if some may join, and members have changed since the poll's launch.
 func (d *Desk) readOpenPolls(ctx context.Context, c *client.Client, front *Poll, mayJoin bool) error {
-	open, err := front.pollsUnderWay(d.db)
+	open, err := pollsUnderWay(d.db.Tables, front)
 	if err != nil {
 		return err
 	}

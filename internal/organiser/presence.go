@@ -24,7 +24,7 @@ func (l *lookout) look(ctx context.Context, c *client.Client, p *Poll) {
 	l.asked.note(p.ID)
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if away, err := c.Away(ctx, p.job); err == nil {
+	if away, err := c.Away(ctx, p.Job); err == nil {
 		l.away.Store(p.ID, away)
 	} else {
 		l.away.Delete(p.ID)
@@ -35,8 +35,8 @@ func (l *lookout) look(ctx context.Context, c *client.Client, p *Poll) {
 func (l *lookout) report(p *Poll) (*records.Presence, string) {
 	found, isKnown := l.away.Load(p.ID)
 	away, _ := found.([]uint32)
-	presence := records.PresenceOf(p.job, away)
-	if !isKnown || !records.NeedsMembers(p.job) {
+	presence := records.PresenceOf(p.Job, away)
+	if !isKnown || !records.NeedsMembers(p.Job) {
 		return nil, warningOf(presence)
 	}
 	return &presence, warningOf(presence)
@@ -57,7 +57,7 @@ func warningOf(p records.Presence) string {
 }
 
 func (d *Desk) watchCommittee(ctx context.Context, p *Poll) {
-	if !records.NeedsMembers(p.job) {
+	if !records.NeedsMembers(p.Job) {
 		return
 	}
 	if c, err := d.connect(); err == nil { // tend reports it otherwise

@@ -14,6 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+	"github.com/quorumglass/quorumglass/internal/organiser/outbox"
 	"github.com/quorumglass/quorumglass/internal/organiser/post"
 )
 
@@ -34,7 +35,7 @@ func TestOrganiserSecretsAreInAFileThatOthersCanRead(t *testing.T) {
 	o.must(err)
 	defer o.Close()
 	o.must(o.Join(t.Context(), network.GatewayURLs()[0], describe(network.Genesis).ID))
-	o.must(o.SetMail(Mail{Server: post.Server{Host: "smtp.example.org", User: "polls", Password: "the-mail-password"}}))
+	o.must(o.Outbox.SetMail(outbox.Mail{Server: post.Server{Host: "smtp.example.org", User: "polls", Password: "the-mail-password"}}))
 	_, key, err := o.account()
 	o.must(err)
 
@@ -66,14 +67,16 @@ func TestAReadableLogIsRetired(t *testing.T) {
 	o.Desk, err = Open(Config{Keys: testKeys, Path: path})
 	o.must(err)
 	defer o.Close()
-	if m, _ := o.Mail(); m.Host != "127.0.0.1" {
+	if m, _ := o.Outbox.Mail(); m.Host != "127.0.0.1" {
 		t.Errorf("what was in the log is lost: %+v", m)
 	}
-	o.must(o.SetMail(Mail{Server: post.Server{Password: "the-new-password"}}))
+	o.must(o.Outbox.SetMail(outbox.Mail{Server: post.Server{Password: "the-new-password"}}))
 	if seen, _ := io.ReadAll(spy); bytes.Contains(seen, []byte("the-new-password")) {
 		t.Error("whoever had the old log open can read new secrets")
 	}
-	if isOpenToOthers(path) || isOpenToOthers(path+"-wal") {
-		t.Error("others can still open the files")
+	for _, file := range []string{path, path + "-wal"} {
+		if info, err := os.Stat(file); err == nil && info.Mode().Perm()&0o077 != 0 {
+			t.Error("others can still open", file)
+		}
 	}
 }

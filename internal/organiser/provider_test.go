@@ -17,6 +17,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/lab/mailtest"
+	"github.com/quorumglass/quorumglass/internal/organiser/outbox"
 )
 
 // inOffices runs tests side by side on one network.
@@ -43,7 +44,7 @@ func TestMailProviders(t *testing.T) {
 }
 
 func (o *office) authorise() error {
-	page, await, err := o.AuthoriseMail()
+	page, await, err := o.Outbox.AuthoriseMail()
 	o.must(err)
 	go http.Get(page)
 	return await(o.Context())
@@ -54,48 +55,55 @@ func (o *office) provider() *mailtest.Provider {
 	p := mailtest.Start(o)
 	o.open()
 	o.stop()
-	o.must(o.SetMail(Mail{Server: p.Server, PerMinute: perMinute}))
-	o.refused(o.SendTest(o.Context(), o.id, "me@example.org"), "Sign in")
+	o.must(o.Outbox.SetMail(outbox.Mail{Server: p.Server, PerMinute: perMinute}))
+	o.refused(o.Outbox.SendTest(o.Context(), o.id, "me@example.org"), "Sign in")
 	p.Tokens.Lose.Store(1)
 	o.refused(o.authorise(), "no answer")
 	o.must(o.authorise())
-	o.must(o.SendTest(o.Context(), o.id, "me@example.org"))
+	o.must(o.Outbox.SendTest(o.Context(), o.id, "me@example.org"))
 	return p
 }
 
 // reopen is restart for a test that takes the sender's steps itself.
-func (o *office) reopen() *sender {
+func (o *office) reopen() *outbox.Sender {
 	o.must(o.Close())
 	var err error
 	o.Desk, err = Open(o.config)
 	o.must(err)
-	return &sender{Desk: o.Desk}
+	return o.Outbox.NewSender("")
 }
 
 // age makes it so much later for the messages.
 func (o *office) age(by time.Duration) {
-	_, err := o.db.Exec("UPDATE messages SET time_ms = time_ms - ? WHERE time_ms > ?", by.Milliseconds(), refusedBefore)
+	const lastOrdinal = 2 // the least values set an order, and are no times
+	_, err := o.db.TestingOnlyDB().Exec("UPDATE messages SET time_ms = time_ms - ? WHERE time_ms > ?", by.Milliseconds(), lastOrdinal)
 	o.must(err)
-	_, err = o.db.Exec("UPDATE sendings SET time_ms = time_ms - ?", by.Milliseconds())
+	_, err = o.db.TestingOnlyDB().Exec("UPDATE sendings SET time_ms = time_ms - ?", by.Milliseconds())
 	o.must(err)
 }
 
 // sendFor runs a sender through a span of time, without waiting for it, and returns how many steps it took.
-func (o *office) sendFor(s *sender, span time.Duration) (steps int) {
-	defer s.hangUp()
+func (o *office) sendFor(s *outbox.Sender, span time.Duration) (steps int) {
+	defer s.HangUp()
 	for ; span > 0 && o.status().HasMailToSend(); steps++ {
-		wait := s.step(o.Context())
+		wait := s.Step(o.Context())
 		o.age(wait)
 		span -= wait
 	}
 	return steps
 }
 
+// storedMail has the secrets too.
+func (o *office) storedMail() (settings outbox.Mail) {
+	o.must(o.db.Settings.Get("mail", &settings))
+	return settings
+}
+
 func (o *office) status() Status { return o.await(func(Status) bool { return true }) }
 
 func tokensLast(o *office) {
 	p := o.provider()
-	o.must(o.Invite(o.id))
+	o.must(o.Outbox.Invite(o.id))
 	for restart := range 6 {
 		p.Tokens.Lose.Store(int32(restart % 2))
 		o.sendFor(o.reopen(), 1)
@@ -114,7 +122,7 @@ func tokensLast(o *office) {
 	o.sendFor(s, 1)
 	o.refused(Problem(o.status().MailTrouble), "sign in again")
 	o.must(o.authorise())
-	o.must(o.SendTest(o.Context(), o.id, "me@example.org"))
+	o.must(o.Outbox.SendTest(o.Context(), o.id, "me@example.org"))
 	if o.sendFor(s, time.Minute); len(p.Taken()) != 2+30 {
 		o.Errorf("%d messages went", len(p.Taken()))
 	}
@@ -122,23 +130,23 @@ func tokensLast(o *office) {
 
 func tokenStays(o *office) {
 	o.provider()
-	shown, err := o.Mail()
+	shown, err := o.Outbox.Mail()
 	o.must(err)
 	page, _ := json.Marshal(shown)
-	file, err := os.ReadFile(o.path)
+	file, err := os.ReadFile(o.db.Path())
 	if o.must(err); bytes.Contains(append(file, page...), []byte(mailtest.RefreshPrefix)) {
 		o.Error("the refresh token can be read in the file or by the page")
 	}
-	for change, edit := range map[string]func(*Mail){
-		"rate": func(m *Mail) { m.PerDay = 5 }, "host": func(m *Mail) { m.Host = "localhost" },
-		"user": func(m *Mail) { m.User = "other" }, "service": func(m *Mail) { m.OAuth.TokenURL += "/other" },
+	for change, edit := range map[string]func(*outbox.Mail){
+		"rate": func(m *outbox.Mail) { m.PerDay = 5 }, "host": func(m *outbox.Mail) { m.Host = "localhost" },
+		"user": func(m *outbox.Mail) { m.User = "other" }, "service": func(m *outbox.Mail) { m.OAuth.TokenURL += "/other" },
 	} {
-		o.must(o.SetMail(shown))
+		o.must(o.Outbox.SetMail(shown))
 		o.must(o.authorise())
 		changed := shown
 		edit(&changed)
-		o.must(o.SetMail(changed))
-		if now, _ := o.Mail(); now.Authorised != (change == "rate") {
+		o.must(o.Outbox.SetMail(changed))
+		if now, _ := o.Outbox.Mail(); now.Authorised != (change == "rate") {
 			o.Errorf("with another %s, the token is kept: %t", change, now.Authorised)
 		}
 	}
@@ -146,8 +154,8 @@ func tokenStays(o *office) {
 
 func throttled(o *office) {
 	p := o.provider()
-	o.must(o.Invite(o.id))
-	s := &sender{Desk: o.Desk}
+	o.must(o.Outbox.Invite(o.id))
+	s := o.Outbox.NewSender("")
 	for _, command := range []string{"rcpt", "data", "mail"} {
 		relent := p.Throttle(command)
 		tries := o.sendFor(s, time.Hour)
@@ -172,8 +180,8 @@ func greylisted(o *office) {
 		}
 		return &smtp.SMTPError{Code: 451, Message: "greylisted"}
 	})
-	o.must(o.Invite(o.id))
-	o.sendFor(&sender{Desk: o.Desk}, 5*time.Minute)
+	o.must(o.Outbox.Invite(o.id))
+	o.sendFor(o.Outbox.NewSender(""), 5*time.Minute)
 	if sent := box.Messages(); len(sent) != 1+30 || strings.Count(sent[1].HTML, `<a clicktracking="off" `) != 2 {
 		o.Errorf("five minutes left %v; the last was %s", o.status().Messages, sent[len(sent)-1].HTML)
 	}
@@ -181,8 +189,8 @@ func greylisted(o *office) {
 
 func budgeted(o *office) {
 	p := o.provider()
-	o.must(o.SetMail(Mail{Server: p.Server, PerMinute: perMinute, PerDay: 12}))
-	o.must(o.Invite(o.id))
+	o.must(o.Outbox.SetMail(outbox.Mail{Server: p.Server, PerMinute: perMinute, PerDay: 12}))
+	o.must(o.Outbox.Invite(o.id))
 	for _, want := range []int{12, 24, 30} {
 		o.sendFor(o.reopen(), 5*time.Second)
 		o.age(23 * time.Hour)
@@ -196,28 +204,10 @@ func budgeted(o *office) {
 
 func warnedOfSlowMail(o *office) {
 	for perDay, want := range map[int]bool{0: false, 30: false, 29: true} {
-		o.must(o.SetMail(Mail{PerDay: perDay}))
+		o.must(o.Outbox.SetMail(outbox.Mail{PerDay: perDay}))
 		review, err := o.Review(o.Context(), o.id)
 		if o.must(err); strings.Contains(strings.Join(review.Warnings, ""), "after the poll has closed") != want {
 			o.Errorf("at %d a day, the warnings are %q", perDay, review.Warnings)
-		}
-	}
-}
-
-func TestHowLongMailTakes(t *testing.T) {
-	for _, test := range []struct {
-		host           string
-		messages, gone int
-		want           time.Duration
-	}{
-		{"smtp.example.org", 54_000, 9000, 30 * time.Hour},
-		{"smtp.gmail.com", 1800, 0, time.Hour},
-		{"smtp.gmail.com", 1800, 230, day + time.Minute},
-		{"SMTP.office365.com", 41_800, 0, 4*day + time.Hour},
-	} {
-		m := Mail{PerMinute: DefaultRate}
-		if m.Host = test.host; m.timeFor(test.messages, test.gone) != test.want {
-			t.Errorf("%v takes %v", test, m.timeFor(test.messages, test.gone))
 		}
 	}
 }
@@ -228,12 +218,11 @@ func TestBugARefreshTokenThatWorksOnceIsLostByACommand(t *testing.T) {
 	}
 	o, _ := newLoneOffice(t)
 	o.provider().Tokens.Once.Store(true)
-	lent, err := o.mail(o.db)
-	o.must(err)
+	lent := o.storedMail()
 	for run := range 2 {
 		o.config.Mail = new(lent)
 		o.reopen()
-		if err := o.SendTest(o.Context(), o.id, "me@example.org"); err != nil {
+		if err := o.Outbox.SendTest(o.Context(), o.id, "me@example.org"); err != nil {
 			o.Errorf("run %d: %v", run+1, err)
 		}
 	}
@@ -248,9 +237,9 @@ func TestBugARefreshTokenThatWorksOnceIsLostWithItsRenewal(t *testing.T) {
 	p.Tokens.Once.Store(true)
 	p.Tokens.Lose.Store(1) // which is all that the provider sees of a kill
 	o.reopen()
-	o.SendTest(o.Context(), o.id, "me@example.org")
+	o.Outbox.SendTest(o.Context(), o.id, "me@example.org")
 	o.reopen()
-	if err := o.SendTest(o.Context(), o.id, "me@example.org"); err != nil {
+	if err := o.Outbox.SendTest(o.Context(), o.id, "me@example.org"); err != nil {
 		o.Error(err)
 	}
 }
@@ -273,7 +262,7 @@ func TestBugAServerThatConfirmsNothingGivesSeveralVotersTwoCopies(t *testing.T) 
 		}
 		return &smtp.SMTPError{Code: 1, EnhancedCode: smtp.NoEnhancedCode, Message: "which is no reply"}
 	})
-	o.must(o.Invite(o.id))
+	o.must(o.Outbox.Invite(o.id))
 	if o.sendFor(o.reopen(), 3*time.Hour); len(repeats) > 1 {
 		o.Errorf("%d voters have two copies", len(repeats))
 	}

@@ -3,10 +3,10 @@ package organiser
 import (
 	"cmp"
 	"context"
-	"database/sql"
 
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
 
 // Recall says who is one of the voters that the desk does not know of.
@@ -19,8 +19,8 @@ func (d *Desk) Recall(ctx context.Context, id string, v roll.Voter) error {
 	defer d.acting.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	return d.takeCensus(ctx, id, func(_ *sql.Tx, p *Poll, c rollchange.Census) error {
-		return cmp.Or(p.need(Voting), c.Recall(roll.Roll{v}), c.CheckGroups(v))
+	return d.takeCensus(ctx, id, func(_ *store.Tables, p *Poll, c rollchange.Census) error {
+		return cmp.Or(p.Need(Voting), c.Recall(roll.Roll{v}), c.CheckGroups(v))
 	})
 }
 
@@ -29,7 +29,7 @@ func (d *Desk) Recall(ctx context.Context, id string, v roll.Voter) error {
 func (d *Desk) RecallReplacement(id string, number uint32, email string) error {
 	d.acting.Lock()
 	defer d.acting.Unlock()
-	return d.changeIn(Voting, id, func(tx *sql.Tx, p *Poll) error {
+	return d.db.ChangeIn(Voting, id, func(tx *store.Tables, p *Poll) error {
 		c, err := d.census(tx, p, d.bestRoll(p))
 		if err != nil {
 			return err
@@ -38,11 +38,10 @@ func (d *Desk) RecallReplacement(id string, number uint32, email string) error {
 	})
 }
 
-func recallReplacement(tx *sql.Tx, p *Poll, c rollchange.Census, number uint32, email string) error {
+func recallReplacement(tx *store.Tables, p *Poll, c rollchange.Census, number uint32, email string) error {
 	holder, err := c.RecallReplacement(number, email)
 	if holder == nil {
 		return err
 	}
-	_, err = tx.Exec("UPDATE members SET email = ? WHERE roll = ? AND id = ?", holder.Email, p.rollID, holder.ID)
-	return cmp.Or(err, p.takeUpLinks(tx, c.Registrar))
+	return cmp.Or(tx.Members.Correct(p, *holder), takeUpLinks(tx, p, c.Registrar))
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
-	"database/sql"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,9 +16,11 @@ import (
 	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/organiser/outbox"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 	"github.com/quorumglass/quorumglass/internal/sys/lockfile"
 )
@@ -38,7 +39,7 @@ type RegisterConfig struct {
 	File, Dir string
 	// Mail is set for a register that is to follow the poll and send its mail, and nil for one that is to change its roll.
 	// One process at a time may do each.
-	Mail *Mail
+	Mail *outbox.Mail
 	// MayBeNew lets a standing roll's register be made. Job is then its [RollRecord]. For any poll of such a roll, Nonce is the roll's.
 	MayBeNew bool
 }
@@ -87,7 +88,7 @@ func OpenRegister(ctx context.Context, config RegisterConfig) (*Register, error)
 	}
 	r.origin = rollchange.Origin{Key: config.Key, Registrar: registrar, Nonce: config.Nonce, ListDigest: config.Job.Spec().GetListDigest()}
 	r.mirror = r.export // so that after a crash the file alone is enough to finish the work elsewhere
-	if err = r.transact(r.takeIn); err == nil {
+	if err = r.db.Transact(r.takeIn); err == nil {
 		err = r.noteRecord(r.ID, config.Job)
 	}
 	if err != nil {
@@ -147,22 +148,20 @@ func (r *Register) Close() error {
 	defer r.leave()
 	var isEmpty bool
 	if r.isNew {
-		const query = `SELECT NOT EXISTS (SELECT 1 FROM members) AND NOT EXISTS (SELECT 1 FROM rolls WHERE record -> 'issuing' IS NOT NULL)
-			AND NOT EXISTS (SELECT 1 FROM polls WHERE record -> 'callback_url' IS NOT NULL)`
-		r.db.QueryRow(query).Scan(&isEmpty) // if this fails, the file stays
+		isEmpty, _ = r.db.IsEmpty() // if this fails, the file stays
 	}
 	if err := r.db.Close(); err != nil || !isEmpty {
 		return err
 	}
-	return os.Remove(r.path)
+	return os.Remove(r.config.Path)
 }
 
 // takeIn makes the poll's row if need be, and imports the register file unless the store has had it before.
-func (r *Register) takeIn(tx *sql.Tx) error {
+func (r *Register) takeIn(tx *store.Tables) error {
 	if r.isStanding() {
 		return r.takeInStanding(tx)
 	}
-	polls, err := queryPolls(tx, "")
+	polls, err := tx.Polls.All()
 	if err != nil {
 		return err
 	}
@@ -171,14 +170,14 @@ func (r *Register) takeIn(tx *sql.Tx) error {
 	if len(polls) > 0 {
 		p = polls[0]
 	}
-	known := p.job.Spec().GetRegistrar()
+	known := p.Job.Spec().GetRegistrar()
 	if p.ID != r.ID || (known != nil && !bytes.Equal(known, keyfile.Public(r.config.Registrar))) {
 		return fmt.Errorf("%s %w", r.File, ErrOtherRegister)
 	}
 	if err := r.checkRequest(p.Nonce); err != nil {
 		return err
 	}
-	if err := putPoll(tx, p); err != nil {
+	if err := tx.Polls.Put(p); err != nil {
 		return err
 	}
 	return r.importFile(tx, p)
@@ -202,9 +201,9 @@ func (r *Register) Start(ctx context.Context, voters roll.Roll, resumed bool) (*
 	if err := r.checkOwnNumber(u, resumed); err != nil || len(voters) == 0 {
 		return u, err
 	}
-	err := r.change(r.ID, func(tx *sql.Tx, p *Poll) error {
+	err := r.db.Change(r.ID, func(tx *store.Tables, p *Poll) error {
 		p.Nonce = r.header.Request
-		return p.enrol(tx, u.Members())
+		return tx.Members.Enrol(p, u.Members())
 	})
 	if err != nil {
 		return nil, err
@@ -214,11 +213,11 @@ func (r *Register) Start(ctx context.Context, voters roll.Roll, resumed bool) (*
 
 // checkOwnNumber looks for signs that an earlier poll had the same number and registrar.
 func (r *Register) checkOwnNumber(first *rollchange.Issuing, resumed bool) error {
-	p, err := getPoll(r.db, r.ID)
+	p, err := r.db.Polls.Get(r.ID)
 	if err != nil {
 		return err
 	}
-	there, err := p.holders(r.db, "")
+	there, err := r.db.Members.List(p, store.Everyone)
 	isAnother := func(v Member) bool { return v.Serial < first.End() && !isSame(v.Voter, first.Voters[v.Serial]) }
 	switch {
 	case err != nil, len(there) > 0 && p.Nonce != "":

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
-	"database/sql"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -33,7 +33,7 @@ type registerHeader struct {
 	Poll    uint64 `json:"poll"`
 	// Registrar is set only for a poll that has one of its own.
 	Registrar string `json:"registrar,omitempty"`
-	// Request is [Roll.Nonce].
+	// Request is [store.Roll.Nonce].
 	Request string `json:"request,omitempty"`
 }
 
@@ -44,7 +44,7 @@ type registerFile struct {
 	// Revoked has the numbers whose voters have been given new ones, and Renewed those new ones, in a file of version 2.1.
 	Revoked []uint32 `json:"revoked,omitempty"`
 	Renewed []uint32 `json:"renewed,omitempty"`
-	// These are as in a [Roll].
+	// These are as in a [store.Roll].
 	Revoking   []uint32              `json:"revoking,omitempty"`
 	Recalled   roll.Roll             `json:"recalled,omitempty"`
 	Reached    []string              `json:"reached,omitempty"`
@@ -56,7 +56,7 @@ type registerFile struct {
 
 type registerEntry struct {
 	roll.Voter
-	// Place is [Voter.ID], unless that is the voter number.
+	// Place is [rollchange.Member.ID], unless that is the voter number.
 	Place      *uint32 `json:"place,omitempty"`
 	Generation uint32  `json:"generation,omitempty"`
 }
@@ -82,7 +82,7 @@ func parseRegisterFile(path string, data []byte, want registerHeader) (*register
 	f := new(registerFile)
 	err := json.Unmarshal(data, f)
 	if f.Version > registerVersion { // which is read even if other fields have changed their types
-		return nil, nil, NewerError{path}
+		return nil, nil, store.NewerError{Path: path}
 	}
 	notOurs := fmt.Errorf("%s %w", path, ErrOtherRegister)
 	if err != nil || f.Network != want.Network || f.Poll != want.Poll || f.Registrar != want.Registrar {
@@ -115,7 +115,7 @@ func parseRegisterFile(path string, data []byte, want registerHeader) (*register
 
 // importFile makes the roll that of the register file. A file that the store has had
 // before can only be behind it, as after a crash or if an old copy was put back.
-func (r *Register) importFile(tx *sql.Tx, p *Poll) error {
+func (r *Register) importFile(tx *store.Tables, p *Poll) error {
 	data, err := os.ReadFile(r.File)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -123,9 +123,7 @@ func (r *Register) importFile(tx *sql.Tx, p *Poll) error {
 	if err != nil {
 		return err
 	}
-	var isKnown bool
-	digest := sha256.Sum256(data)
-	err = tx.QueryRow("SELECT count(*) > 0 FROM register_files WHERE roll = ? AND digest = ?", p.rollID, digest[:]).Scan(&isKnown)
+	isKnown, err := tx.Files.KnowsRegister(p, data)
 	if err != nil || isKnown {
 		return err
 	}
@@ -136,7 +134,7 @@ func (r *Register) importFile(tx *sql.Tx, p *Poll) error {
 	if err := r.checkRequest(f.Request); err != nil {
 		return err
 	}
-	had, err := p.holders(tx, "")
+	had, err := tx.Members.List(p, store.Everyone)
 	if err != nil {
 		return err
 	}
@@ -145,20 +143,19 @@ func (r *Register) importFile(tx *sql.Tx, p *Poll) error {
 			return err
 		}
 	}
-	p.Roll = f.asRoll(p.rollID)
+	p.Nonce, p.Columns, p.State = f.Request, f.Columns, f.state()
 	if err := replaceMembers(tx, p, had, members); err != nil {
 		return err
 	}
 	p.Batches = 0 // format 1 noted the votes only of those whom it listed
-	if _, err := tx.Exec("DELETE FROM register_files WHERE roll = ?", p.rollID); err != nil {
+	if err := tx.Files.ForgetRegisters(p); err != nil {
 		return err
 	}
-	return errors.Join(noteRegisterFile(tx, p, data), putPoll(tx, p))
+	return errors.Join(tx.Files.NoteRegister(p, data), tx.Polls.Put(p))
 }
 
-func (f *registerFile) asRoll(id int64) Roll {
-	r := Roll{rollID: id, Nonce: f.Request, Columns: f.Columns}
-	r.State = rollchange.State{
+func (f *registerFile) state() rollchange.State {
+	r := rollchange.State{
 		Issuing: f.Unfinished, Recalled: f.Recalled, Reached: f.Reached, Ledger: f.Ledger,
 		Replaced: f.Revoked, Revocations: f.Revoked, Revoking: f.Revoking, Former: map[uint32]roll.Voter{}, Corrected: f.Corrected,
 	}
@@ -185,28 +182,17 @@ func isSame(a, b roll.Voter) bool {
 }
 
 // replaceMembers keeps the messages of those who stay as they were.
-func replaceMembers(tx *sql.Tx, p *Poll, had, members []Member) error {
+func replaceMembers(tx *store.Tables, p *Poll, had, members []Member) error {
 	for _, old := range had {
 		place, found := slices.BinarySearchFunc(members, old.Serial, func(v Member, serial uint32) int { return cmp.Compare(v.Serial, serial) })
-		if found && isSame(members[place].Voter, old.Voter) && (!p.keepsNumbers() || members[place].Generation <= old.Generation) {
+		if found && isSame(members[place].Voter, old.Voter) && (!p.KeepsNumbers() || members[place].Generation <= old.Generation) {
 			continue
 		}
-		if _, err := tx.Exec("DELETE FROM messages WHERE poll = ? AND voter = ?", p.ID, old.ID); err != nil {
+		if err := tx.Messages.Forget(p.ID, old.ID); err != nil {
 			return err
 		}
 	}
-	if _, err := tx.Exec("DELETE FROM members WHERE roll = ?", p.rollID); err != nil {
-		return err
-	}
-	if err := p.enrol(tx, slices.Values(members)); err != nil {
-		return err
-	}
-	if _, err := tx.Exec("DELETE FROM messages WHERE poll = ? AND serial NOT IN (SELECT serial FROM members WHERE roll = ?)", p.ID, p.rollID); err != nil {
-		return err
-	}
-	// A file that version 2 has rewritten gives the same members other ids.
-	_, err := tx.Exec("UPDATE messages SET voter = (SELECT id FROM members WHERE roll = ? AND serial = messages.serial) WHERE poll = ?", p.rollID, p.ID)
-	return err
+	return tx.Members.ReplaceAll(p, members)
 }
 
 func (r *Register) describe(p *Poll, holders []Member) *registerFile {
@@ -242,16 +228,16 @@ func (f *registerFile) marshal() []byte {
 
 // export notes the file before it writes it, so that no crash leaves one that would pass for another machine's.
 func (r *Register) export() error {
-	p, err := getPoll(r.db, r.ID)
+	p, err := r.db.Polls.Get(r.ID)
 	if err != nil {
 		return err
 	}
-	holders, err := p.holders(r.db, "")
+	holders, err := r.db.Members.List(p, store.Everyone)
 	if err != nil {
 		return err
 	}
 	data := r.describe(p, holders).marshal()
-	if err := noteRegisterFile(r.db, p, data); err != nil {
+	if err := r.db.Files.NoteRegister(p, data); err != nil {
 		return err
 	}
 	return durable.WriteFile(r.File, data, 0o600)
@@ -261,10 +247,4 @@ func (r *Register) setAside(f *registerFile) error {
 	data := f.marshal()
 	r.SetAside = fmt.Sprintf("%s.replaced-%.4x", r.File, sha256.Sum256(data))
 	return durable.WriteFile(r.SetAside, data, 0o600)
-}
-
-func noteRegisterFile(s source, p *Poll, data []byte) error {
-	digest := sha256.Sum256(data)
-	_, err := s.Exec("INSERT OR IGNORE INTO register_files VALUES (?, ?)", p.rollID, digest[:])
-	return err
 }

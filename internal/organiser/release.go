@@ -9,10 +9,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
-func (p *Poll) isLocked() bool { return p.job.Spec().Locked() && !p.Released }
-
 // archiveAwaitsRelease reports whether the saved archive is from before the release, and is about to be replaced.
-func (p *Poll) archiveAwaitsRelease() bool {
+func archiveAwaitsRelease(p *Poll) bool {
 	a := p.Archive
 	return p.Released && (!a.Released || a.Stale) && a.Trouble == "" && a.TriedMs <= a.UntilMs
 }
@@ -29,12 +27,12 @@ func (d *Desk) Release(ctx context.Context, id string) error {
 	})
 }
 
-func (d *Desk) noteRelease(id string) error { return d.set(id, func(p *Poll) { p.Released = true }) }
+func (d *Desk) noteRelease(id string) error { return d.db.Set(id, func(p *Poll) { p.Released = true }) }
 
 // lookForRelease finds one whose reply was lost, or that another copy of the desk made. It looks ever more seldom.
 func (d *Desk) lookForRelease(ctx context.Context, c *client.Client, p *Poll) {
-	age := time.Since(time.UnixMilli(p.job.GetFinal().GetTimeMs()))
-	if !p.isLocked() || d.releaseSought.within(p.ID, min(age/10, deferral)) {
+	age := time.Since(time.UnixMilli(p.Job.GetFinal().GetTimeMs()))
+	if !p.IsLocked() || d.releaseSought.within(p.ID, min(age/10, deferral)) {
 		return
 	}
 	d.releaseSought.note(p.ID)

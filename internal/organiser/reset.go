@@ -2,12 +2,12 @@ package organiser
 
 import (
 	"context"
-	"database/sql"
 	"slices"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
 
 // lookForResetEvery is how often a desk asks, since one whose polls are all over has no other reason to.
@@ -15,8 +15,8 @@ const lookForResetEvery = time.Minute
 
 // lookForReset has the client learn of a reset, and takes from each poll what that has lost.
 func (d *Desk) lookForReset(ctx context.Context) {
-	polls, _ := d.polls()
-	if !slices.ContainsFunc(polls, (*Poll).isOver) {
+	polls, _ := d.db.Polls.All()
+	if !slices.ContainsFunc(polls, (*Poll).IsOver) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
@@ -37,33 +37,23 @@ func (d *Desk) forgetLost(c *client.Client, p *Poll) (*Poll, error) {
 		return p, nil
 	}
 	d.refreshed.forget(p.ID)
-	err := d.change(p.ID, func(tx *sql.Tx, p *Poll) error {
+	err := d.db.Change(p.ID, func(tx *store.Tables, p *Poll) error {
 		p.Released = false // the release came after the end, and is looked for again
-		if p.ResetMs = reset.UnixMilli(); c.KeepsEnd(p.job) {
+		if p.ResetMs = reset.UnixMilli(); c.KeepsEnd(p.Job) {
 			return nil
 		}
 		p.Batches, p.NextLeaf, p.Marked, p.HasResult = 0, 0, 0, false
 		p.Trouble = "The network was reset. Checking what became of this poll."
-		if _, err := tx.Exec("DELETE FROM turnout WHERE poll = ?", p.ID); err != nil {
+		if err := tx.Turnout.Clear(p.ID); err != nil {
 			return err
 		}
-		return p.setJob(&api.Job{
-			Id: p.Number, Stage: api.Stage_STAGE_FAILED, Requested: p.job.Requested,
+		return p.SetJob(&api.Job{
+			Id: p.Number, Stage: api.Stage_STAGE_FAILED, Requested: p.Job.Requested,
 			Final: &api.Final{TimeMs: p.ResetMs, Failure: api.Failure_FAILURE_LEDGER_RESET},
 		})
 	})
 	if err != nil {
 		return nil, err
 	}
-	return getPoll(d.db, p.ID)
+	return d.db.Polls.Get(p.ID)
 }
-
-// dropFalseLoss undoes the note of a reset that version 3.0 gave to drafts. No true record is of poll 0.
-func (p *Poll) dropFalseLoss() {
-	if p.job.GetId() == 0 && p.job.GetFinal().GetFailure() == api.Failure_FAILURE_LEDGER_RESET {
-		p.job, p.Record, p.ResetMs, p.Trouble = new(api.Job), nil, 0, ""
-	}
-}
-
-// isLost reports whether the poll's record is only the desk's own note of a reset.
-func (p *Poll) isLost() bool { return p.ResetMs != 0 && len(p.job.GetLeaves()) == 0 }

@@ -73,15 +73,21 @@ func TestADeskShowsNoVoteThatAResetHasLost(t *testing.T) {
 				if time.Sleep(5 * pace); test.ends {
 					time.Sleep(3 * time.Minute)
 				}
-				if p := o.poll(); p.Marked != 2 || p.isOver() != test.ends {
+				if p := o.poll(); p.Marked != 2 || p.IsOver() != test.ends {
 					t.Fatalf("the setup went wrong: %d have voted, in stage %v", p.Marked, p.Stage())
 				}
 				n.ResetTo(old)
 				n.Start()
 				time.Sleep(lookForResetEvery + 5*pace)
-				voted, err := list(o.db, func(id *uint32) []any { return []any{id} }, "SELECT id FROM voters WHERE voted ORDER BY id")
+				voters, err := o.db.Voters.All(o.id)
 				o.must(err)
-				if p := o.poll(); !slices.Equal(voted, test.want) || !p.isOver() || p.job.GetFinal().GetFailure() != api.Failure_FAILURE_LEDGER_RESET {
+				var voted []uint32
+				for _, v := range voters {
+					if v.Voted {
+						voted = append(voted, v.ID)
+					}
+				}
+				if p := o.poll(); !slices.Equal(voted, test.want) || !p.IsOver() || p.Job.GetFinal().GetFailure() != api.Failure_FAILURE_LEDGER_RESET {
 					t.Errorf("it has %v as voted, in stage %v, with the trouble %q", voted, p.Stage(), p.Trouble)
 				}
 			})
@@ -98,7 +104,7 @@ func officeIn(t *testing.T, n *bubble.Network) *office {
 		o.stop()
 		o.Close()
 	})
-	o.must(putSetting(o.db, "network", membership{Genesis: n.Genesis.Marshal(), Gateways: []string{n.Genesis.Gateways[0].URL}, Seed: n.Treasury.Seed()}))
+	o.must(o.db.Settings.Put("network", membership{Genesis: n.Genesis.Marshal(), Gateways: []string{n.Genesis.Gateways[0].URL}, Seed: n.Treasury.Seed()}))
 	o.id, err = o.NewDraft(draft("3m"))
 	o.must(err)
 	o.must(o.Import(o.id, "list.txt", []byte(address(0)+"\n"+address(1)+"\n"+address(2))))

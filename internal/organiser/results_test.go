@@ -66,8 +66,8 @@ func TestResultsThatVersion3StoredAreSealed(t *testing.T) {
 	o.openConsole("console")
 	o.id = o.account("console").ID
 	report := bytes.Repeat([]byte("The motion was carried. "), 2000)
-	o.must(putResult(o.db, o.id, "txt", report))
-	_, err := o.db.Exec(format2)
+	o.must(o.db.Files.PutResult(o.id, "txt", report))
+	_, err := o.db.TestingOnlyDB().Exec(format2)
 	o.must(err)
 	o.must(o.Close())
 	old := o.read("console/console.sqlite")
@@ -88,7 +88,7 @@ func TestCommitsFlushTheDriveOnAMac(t *testing.T) {
 	o := oldOffice{&office{T: t}, t.TempDir()}
 	o.openConsole("new")
 	var isOn bool
-	if err := o.db.QueryRow("PRAGMA fullfsync").Scan(&isOn); !isOn {
+	if err := o.db.TestingOnlyDB().QueryRow("PRAGMA fullfsync").Scan(&isOn); !isOn {
 		t.Errorf("fullfsync is off: %v", err)
 	}
 }

@@ -77,13 +77,13 @@ func TestABackupHasTheArchives(t *testing.T) {
 		var backup bytes.Buffer
 		o.must(o.Backup(&backup, passphrase))
 		want := o.contentsOf(o.poll().Archive.Path)
-		o.must(os.RemoveAll(o.archivesDir()))
+		o.must(os.RemoveAll(o.archives.Dir()))
 		_, err := o.Restore(bytes.NewReader(backup.Bytes()[:backup.Len()-1]), typing(passphrase))
 		o.refused(err, "damaged")
 		for range 2 { // the second finds it there
 			_, err := o.Restore(bytes.NewReader(backup.Bytes()), typing(passphrase))
 			o.must(err)
-			if files, _ := os.ReadDir(o.archivesDir()); len(files) != 1 || !bytes.Equal(o.contentsOf(o.poll().Archive.Path), want) {
+			if files, _ := os.ReadDir(o.archives.Dir()); len(files) != 1 || !bytes.Equal(o.contentsOf(o.poll().Archive.Path), want) {
 				o.Errorf("the archives are %v", files)
 			}
 		}
@@ -107,7 +107,7 @@ func TestAConsoleKeepsTheGatewaysThatTheKeepersList(t *testing.T) {
 	inClub(t, func(o *office, n *bubble.Network) {
 		m, err := o.membership()
 		m.Gateways = []string{n.Genesis.Gateways[0].URL}
-		o.must(errors.Join(err, putSetting(o.db, "network", m)))
+		o.must(errors.Join(err, o.db.Settings.Put("network", m)))
 		o.open()
 		settings := n.Genesis.Settings
 		settings.Gateways = settings.Gateways[1:]

@@ -18,8 +18,10 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/organiser/outbox"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -37,7 +39,7 @@ type proposal struct {
 }
 
 // checkWritten refuses a draft that is not filled in.
-func (p *Poll) checkWritten() error {
+func checkWritten(p *Poll) error {
 	if len(p.Plan.Questions) == 0 {
 		return Problem("The poll has no question yet.")
 	}
@@ -52,9 +54,9 @@ func (p *Poll) checkWritten() error {
 	return nil
 }
 
-// request returns what build makes of a draft, with its defaults, if the network would take that.
-func (p *Poll) request(g *client.Genesis, build func(plan.Poll) (*api.JobSpec, error)) (*api.JobSpec, error) {
-	if err := p.checkWritten(); err != nil {
+// requestOf returns what build makes of a draft, with its defaults, if the network would take that.
+func requestOf(p *Poll, g *client.Genesis, build func(plan.Poll) (*api.JobSpec, error)) (*api.JobSpec, error) {
+	if err := checkWritten(p); err != nil {
 		return nil, err
 	}
 	spec, err := build(p.Plan)
@@ -79,8 +81,8 @@ func (p *Poll) request(g *client.Genesis, build func(plan.Poll) (*api.JobSpec, e
 }
 
 // requestFor is request for a draft that has its voters.
-func (p *Poll) requestFor(g *client.Genesis, in *Import, registrar ed25519.PublicKey) (*api.JobSpec, error) {
-	return p.request(g, func(written plan.Poll) (*api.JobSpec, error) {
+func requestFor(p *Poll, g *client.Genesis, in *Import, registrar ed25519.PublicKey) (*api.JobSpec, error) {
+	return requestOf(p, g, func(written plan.Poll) (*api.JobSpec, error) {
 		if len(in.roll.GroupNames()) == 0 { // the page then hides these
 			written.GroupMinimum, written.CellMinimum = 0, 0
 		}
@@ -90,7 +92,7 @@ func (p *Poll) requestFor(g *client.Genesis, in *Import, registrar ed25519.Publi
 
 // Details returns the descriptions and links of a poll's options.
 func (d *Desk) Details(id string) (*api.Details, error) {
-	p, err := getPoll(d.db, id)
+	p, err := d.db.Polls.Get(id)
 	if err != nil {
 		return nil, err
 	}
@@ -103,16 +105,16 @@ func (d *Desk) Preview(id string) (*api.JobSpec, error) {
 	if err != nil {
 		return nil, err
 	}
-	p, err := getPoll(d.db, id)
+	p, err := d.db.Polls.Get(id)
 	if err != nil {
 		return nil, err
 	}
-	if spec := p.job.Spec(); spec != nil {
+	if spec := p.Job.Spec(); spec != nil {
 		spec = proto.CloneOf(spec)
-		spec.ClosesMs = p.job.ClosesMs()
+		spec.ClosesMs = p.Job.ClosesMs()
 		return spec, nil
 	}
-	return p.request(c.Genesis(), plan.Poll.Preview)
+	return requestOf(p, c.Genesis(), plan.Poll.Preview)
 }
 
 // CheckFit says what is wrong with a draft's questions, for its voters if it has any yet. It asks no gateway.
@@ -121,26 +123,26 @@ func (d *Desk) CheckFit(id string) error {
 	if err != nil {
 		return err
 	}
-	p, err := getPoll(d.db, id)
+	p, err := d.db.Polls.Get(id)
 	if err != nil {
 		return err
 	}
-	in, err := readRoll(d.db, p)
+	in, err := readRoll(d.db.Tables, p)
 	switch {
 	case err != nil, p.IsRoll:
 	case p.Standing != nil:
 		_, err = d.proposeOnRoll(p, c.Genesis())
 	case in == nil || len(in.roll) == 0:
-		_, err = p.request(c.Genesis(), plan.Poll.Preview)
+		_, err = requestOf(p, c.Genesis(), plan.Poll.Preview)
 	default:
-		_, err = p.requestFor(c.Genesis(), in, keyfile.Public(key))
+		_, err = requestFor(p, c.Genesis(), in, keyfile.Public(key))
 	}
 	return err
 }
 
 // settledRoll refuses a draft's voters while anything about them is still to be decided.
-func settledRoll(s source, p *Poll) (*Import, error) {
-	in, err := readRoll(s, p)
+func settledRoll(tx *store.Tables, p *Poll) (*Import, error) {
+	in, err := readRoll(tx, p)
 	switch {
 	case err != nil:
 		return nil, err
@@ -157,13 +159,13 @@ func settledRoll(s source, p *Poll) (*Import, error) {
 	return in, nil
 }
 
-func propose(s source, p *Poll, g *client.Genesis, account ed25519.PrivateKey) (*proposal, error) {
-	in, err := settledRoll(s, p)
+func propose(tx *store.Tables, p *Poll, g *client.Genesis, account ed25519.PrivateKey) (*proposal, error) {
+	in, err := settledRoll(tx, p)
 	if err != nil {
 		return nil, err
 	}
 	registrar := deriveRegistrar(account, p.ID, in.roll)
-	spec, err := p.requestFor(g, in, keyfile.Public(registrar))
+	spec, err := requestFor(p, g, in, keyfile.Public(registrar))
 	return &proposal{spec: spec, details: p.Plan.Details(), voters: in.roll, registrar: registrar, warnings: in.Warnings}, err
 }
 
@@ -172,7 +174,7 @@ func (d *Desk) proposalFor(p *Poll, g *client.Genesis, account ed25519.PrivateKe
 	if p.Standing != nil {
 		proposed, err = d.proposeOnRoll(p, g)
 	} else {
-		proposed, err = propose(d.db, p, g, account)
+		proposed, err = propose(d.db.Tables, p, g, account)
 	}
 	if err != nil {
 		return nil, err
@@ -254,16 +256,16 @@ func (d *Desk) Review(ctx context.Context, id string) (*Review, error) {
 	if err != nil {
 		return nil, err
 	}
-	quote, err := p.quote(ctx, c, proposed.spec)
+	quote, err := quoteFor(ctx, c, p, proposed.spec)
 	if err != nil {
 		return nil, err
 	}
 	spec := quote.Spec
-	mail, gone, err := d.mailToday()
+	_, warning, err := d.Outbox.Forecast(outbox.Addressed(proposed.voters), time.UnixMilli(spec.ClosesMs))
 	if err != nil {
 		return nil, err
 	}
-	if warning := mail.Warning(Addressed(proposed.voters), gone, time.UnixMilli(spec.ClosesMs)); warning != "" {
+	if warning != "" {
 		proposed.warnings = append(proposed.warnings, warning)
 	}
 	review := &Review{
@@ -291,11 +293,11 @@ func (d *Desk) Review(ctx context.Context, id string) (*Review, error) {
 
 // DraftDigest changes with anything that a launch goes by: the plan, the voters' file, and how that is read.
 func (d *Desk) DraftDigest(id string) (string, error) {
-	p, err := getPoll(d.db, id)
+	p, err := d.db.Polls.Get(id)
 	if err != nil {
 		return "", err
 	}
-	file, err := getFile(d.db, id, rollFile)
+	file, err := d.db.Files.Get(id, store.RollFile)
 	digest := sha256.New()
 	json.NewEncoder(digest).Encode([]any{p.Plan, p.Reading, sha256.Sum256(file)}) // they are stored as JSON, so this cannot fail
 	return fmt.Sprintf("%x", digest.Sum(nil)), err

@@ -6,14 +6,13 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
-
-const errRevoked = Problem("This link has been revoked, and only the copy that replaced it has the new one.")
 
 // readRevoked brings a poll's revoked numbers up to a count. If that is sure, it fails unless it can.
 func (d *Desk) readRevoked(ctx context.Context, c *client.Client, id string, count uint32, sure bool) error {
-	p, err := getPoll(d.db, id)
-	if err != nil || p.hasClosed() {
+	p, err := d.db.Polls.Get(id)
+	if err != nil || p.HasClosed() {
 		return err
 	}
 	// A reset can lose revocations. None is forgotten on one gateway's word, and no refresh waits long for a second.
@@ -35,12 +34,12 @@ func (d *Desk) readRevoked(ctx context.Context, c *client.Client, id string, cou
 			return err
 		}
 	}
-	voted, err := list(d.db, func(serial *uint32) []any { return []any{serial} }, "SELECT serial FROM turnout WHERE poll = ? ORDER BY serial", id)
+	voted, err := d.db.Turnout.All(id)
 	if err != nil {
 		return err
 	}
 	var others []uint32
-	for serial := range p.job.Spec().GetMaxVoters() {
+	for serial := range p.Job.Spec().GetMaxVoters() {
 		if _, found := slices.BinarySearch(voted, serial); !found {
 			others = append(others, serial)
 		}
@@ -53,16 +52,16 @@ func (d *Desk) readRevoked(ctx context.Context, c *client.Client, id string, cou
 		return err
 	}
 	isLost := func(serial uint32) bool { return sure && p.IsRevoked(serial) && !slices.Contains(revoked, serial) }
-	return d.set(id, func(now *Poll) {
+	return d.db.Set(id, func(now *Poll) {
 		now.Revocations = rollchange.Union(slices.DeleteFunc(now.Revocations, isLost), revoked)
 	})
 }
 
 // withLinks leaves out the voters whose links are revoked, and fails if that is all of them.
-func (p *Poll) withLinks(voters []Voter) ([]Voter, error) {
+func withLinks(p *Poll, voters []Voter) ([]Voter, error) {
 	live := slices.DeleteFunc(slices.Clone(voters), func(v Voter) bool { return v.Left || p.LacksLink(v.Member) })
 	if len(live) == 0 && len(voters) > 0 {
-		return nil, errRevoked
+		return nil, store.ErrRevoked
 	}
 	return live, nil
 }

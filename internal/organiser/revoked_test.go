@@ -28,7 +28,7 @@ func TestADeskThatMissedReplacementsAddsNobodyUntilItIsToldWhereTheLinksWent(t *
 	t.Parallel()
 	onCarriedPoll(t, func(t *testing.T, o *office, _ *devnet.Network) {
 		restored := o.elsewhere()
-		old, err := getVoter(o.db, o.id, 5)
+		old, err := o.db.Voters.Get(o.id, 5)
 		o.must(err)
 		o.must(o.Replace(t.Context(), o.id, 5, "second@example.org"))
 		o.must(o.Replace(t.Context(), o.id, 5, "third@example.org"))
@@ -65,9 +65,9 @@ func TestADeskAsksNothingAboutItsOwnReplacements(t *testing.T) {
 
 		o.must(o.Replace(t.Context(), o.id, 6, address(6)))
 		o.must(o.Replace(t.Context(), o.id, 102, "x@example.org"))
-		o.must(o.set(o.id, func(p *Poll) { p.Replaced = p.Replaced[:len(p.Replaced)-2] })) // as version 2.0 leaves it
+		o.must(o.db.Set(o.id, func(p *Poll) { p.Replaced = p.Replaced[:len(p.Replaced)-2] })) // as version 2.0 leaves it
 		o.must(o.add("z@example.org"))
-		o.must(o.set(o.id, func(p *Poll) { p.Replaced = nil })) // and now nobody's id is the number between voter 5's first and last
+		o.must(o.db.Set(o.id, func(p *Poll) { p.Replaced = nil })) // and now nobody's id is the number between voter 5's first and last
 		o.must(o.add("last@example.org"))
 	})
 }
@@ -89,9 +89,9 @@ func TestOneGatewayCannotHideAReplacementFromARestoredDesk(t *testing.T) {
 func TestADeskForgetsARevocationThatTheLogHasLost(t *testing.T) {
 	t.Parallel()
 	onCarriedPoll(t, func(t *testing.T, o *office, _ *devnet.Network) {
-		v, err := getVoter(o.db, o.id, 5)
+		v, err := o.db.Voters.Get(o.id, 5)
 		o.must(err)
-		o.must(o.set(o.id, func(p *Poll) { p.Revocations = []uint32{v.Serial} }))
+		o.must(o.db.Set(o.id, func(p *Poll) { p.Revocations = []uint32{v.Serial} }))
 		o.must(o.add("late@example.org"))
 		o.must(o.vote(o.link(5)))
 	})
@@ -101,9 +101,9 @@ func TestADeskSeesARevocationThatHasTakenALostOnesPlace(t *testing.T) {
 	t.Parallel()
 	onCarriedPoll(t, func(t *testing.T, o *office, _ *devnet.Network) {
 		o.must(o.elsewhere().Replace(t.Context(), o.id, 6, "right@example.org"))
-		v, err := getVoter(o.db, o.id, 5)
+		v, err := o.db.Voters.Get(o.id, 5)
 		o.must(err)
-		o.must(o.set(o.id, func(p *Poll) { p.Revocations, p.Told = []uint32{v.Serial}, []uint32{v.Serial} }))
+		o.must(o.db.Set(o.id, func(p *Poll) { p.Revocations, p.Told = []uint32{v.Serial}, []uint32{v.Serial} }))
 		o.refused(o.add("right@example.org"), "where the new links went")
 	})
 }
@@ -113,7 +113,7 @@ func TestAnUpgradedDeskAsksAboutItsOwnReplacementAfterAnAddition(t *testing.T) {
 	onCarriedPoll(t, func(t *testing.T, o *office, _ *devnet.Network) {
 		o.must(o.Replace(t.Context(), o.id, 5, address(5)))
 		o.must(o.Replace(t.Context(), o.id, 5, address(5)))
-		o.must(o.set(o.id, func(p *Poll) { p.Replaced = nil })) // as version 2.0 leaves it
+		o.must(o.db.Set(o.id, func(p *Poll) { p.Replaced = nil })) // as version 2.0 leaves it
 		o.must(o.add("late@example.org"))
 		if status, _ := o.Status(o.id); len(status.Untold) > 0 {
 			t.Errorf("the page asks about %v", status.Untold)
@@ -122,7 +122,7 @@ func TestAnUpgradedDeskAsksAboutItsOwnReplacementAfterAnAddition(t *testing.T) {
 }
 
 func (o *office) beginReplacing(voter uint32, email string) {
-	v, err := getVoter(o.db, o.id, voter)
+	v, err := o.db.Voters.Get(o.id, voter)
 	o.must(err)
 	o.must(o.beginChange(o.Context(), o.id, rollchange.Request{Renew: &rollchange.Renewal{Who: rollchange.ByNumber(v.Serial), Email: email, DropsEmail: email == ""}}, nil))
 }

@@ -2,10 +2,10 @@ package organiser
 
 import (
 	"context"
-	"database/sql"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
 
 // readRows marks who has voted in a poll whose ballots go to boxes, and reports whether it has now marked so many.
@@ -26,11 +26,11 @@ func (d *Desk) readRows(ctx context.Context, c *client.Client, p *Poll, job *api
 		case next == from:
 			return false, nil // the rest are yet to be cosigned
 		}
-		err = d.change(p.ID, func(tx *sql.Tx, p *Poll) error {
-			if err := addTurnout(tx, p.ID, page.Serials); err != nil {
+		err = d.db.Change(p.ID, func(tx *store.Tables, p *Poll) error {
+			if err := tx.Turnout.Add(p.ID, page.Serials); err != nil {
 				return err
 			}
-			err := tx.QueryRow("SELECT count(*) FROM turnout WHERE poll = ?", p.ID).Scan(&marked)
+			marked, err = tx.Turnout.Count(p.ID)
 			p.NextLeaf, p.Marked = next, marked
 			if next == 0 { // the missing votes of a carried poll may be in its batches
 				p.Batches = 0

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -47,7 +48,7 @@ func timeOnARollOf(t *testing.T, size int) {
 	}
 
 	var door *Door
-	measure("opening the door", 1, func(int) { door = o.doorTo(o.path) })
+	measure("opening the door", 1, func(int) { door = o.doorTo(o.db.Path()) })
 	for _, what := range []string{"a first sign-in", "a later one"} {
 		measure(what, 10, func(i int) {
 			_, err := door.Admit(visitor(address(i), address(i*size/10)))
@@ -56,14 +57,14 @@ func timeOnARollOf(t *testing.T, size int) {
 	}
 
 	box := o.mailbox(func(mailbox.Message) error { return nil })
-	measure("queueing the invitations", 1, func(int) { o.must(o.Invite(o.id)) })
-	s := &sender{Desk: o.Desk}
+	measure("queueing the invitations", 1, func(int) { o.must(o.Outbox.Invite(o.id)) })
+	s := o.Outbox.NewSender("")
 	measure("finding a retry", 5, func(int) {
-		_, err := (&sender{Desk: o.Desk, deferrals: throttledAfter}).nextMessage(o.poll())
+		_, err := o.db.Messages.Next(o.id, store.Turn{Now: time.Now(), RetriesFirst: true})
 		o.must(err)
 	})
-	measure("a message", 10, func(int) { s.step(t.Context()) })
-	if s.hangUp(); len(box.Messages()) != 1+10 {
+	measure("a message", 10, func(int) { s.Step(t.Context()) })
+	if s.HangUp(); len(box.Messages()) != 1+10 {
 		t.Errorf("%d messages went", len(box.Messages()))
 	}
 	measure("following the mail", 1, func(int) {
@@ -73,10 +74,10 @@ func timeOnARollOf(t *testing.T, size int) {
 	measure("the status after a change to all", 1, func(int) { o.status() })
 	measure("the status after none", 10, func(int) { o.status() })
 	measure("a message, and the status", 10, func(int) {
-		s.step(t.Context())
+		s.Step(t.Context())
 		o.status()
 	})
-	s.hangUp()
+	s.HangUp()
 
 	receiver := o.receiver()
 	o.must(o.Cancel(t.Context(), o.id))

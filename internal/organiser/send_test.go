@@ -1,7 +1,6 @@
 package organiser
 
 import (
-	"database/sql"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -10,6 +9,8 @@ import (
 	"github.com/emersion/go-smtp"
 
 	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
+	"github.com/quorumglass/quorumglass/internal/organiser/outbox"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
 
 // Nobody lies. The poll closes in an hour, and the computer starts once with its clock two hours fast, as after a change of time zone.
@@ -19,17 +20,23 @@ func TestAFastClockDropsAllInvitationsForGood(t *testing.T) {
 	o.open()
 	box := o.mailbox(func(mailbox.Message) error { return nil })
 	o.stop()
-	o.must(o.Invite(o.id))
-	o.must(o.Remind(o.id, time.Now().Add(30*time.Minute)))
+	o.must(o.Outbox.Invite(o.id))
+	o.must(o.Outbox.Remind(o.id, time.Now().Add(30*time.Minute)))
 	withClockOff(t, o, network, 2*time.Hour)
 
 	o.run()
-	o.must(o.Invite(o.id))
+	o.must(o.Outbox.Invite(o.id))
 	status := o.await(func(s Status) bool { return s.Messages["waiting"] == 0 })
 	if sent := len(box.Messages()) - 1; sent != 30 || status.Reminders[0].Missed {
 		t.Errorf("the clock is right, the poll is %s and Invite was pressed again: %d of 30 invitations were sent; the messages are %v, and the reminder is %+v",
 			status.Stage, sent, status.Messages, status.Reminders[0])
 	}
+}
+
+func (o *office) nextMessage() store.Waiting {
+	m, err := o.db.Messages.Next(o.id, store.Turn{Now: time.Now(), Reminders: true})
+	o.must(err)
+	return *m
 }
 
 // The session broke at one message while the clock was 200 s fast. Its second try is due at once, and the clock is now right.
@@ -39,11 +46,8 @@ func TestAMessageWaitsForAsLongAsTheClockWasFast(t *testing.T) {
 	o.open()
 	o.mailbox(func(mailbox.Message) error { return nil })
 	o.stop()
-	o.must(o.Invite(o.id))
-	s := sender{Desk: o.Desk}
-	m, err := s.nextMessage(o.poll())
-	o.must(err)
-	o.must(s.postpone(m, "The connection to the mail server broke.", time.Now().Add(200*time.Second)))
+	o.must(o.Outbox.Invite(o.id))
+	o.must(o.db.Messages.Postpone(o.nextMessage(), "The connection to the mail server broke.", time.Now().Add(200*time.Second)))
 
 	o.run()
 	o.await(func(s Status) bool { return s.Messages["sent"] >= 29 })
@@ -66,7 +70,7 @@ func TestOneMessageHoldsUpAllTheMail(t *testing.T) {
 		tries.Add(1)
 		return &smtp.SMTPError{Code: 421, Message: "cannot verify this recipient, closing the connection"}
 	})
-	o.must(o.Invite(o.id))
+	o.must(o.Outbox.Invite(o.id))
 	status := o.await(func(s Status) bool { return s.Messages["sent"] == 29 || tries.Load() >= 5 })
 	if sent := len(box.Messages()) - 1; sent != 29 {
 		t.Errorf("one message has been tried %d times, and %d of the other 29 are sent. The console says %q", tries.Load(), sent, status.MailTrouble)
@@ -79,17 +83,14 @@ func TestAReminderIsUnfinishedHoweverOftenTheServerHangsUp(t *testing.T) {
 	o, _ := newLoneOffice(t)
 	o.open()
 	o.stop()
-	o.must(o.change(o.id, func(tx *sql.Tx, p *Poll) error {
-		_, err := queue(tx, p.ID, reminder, "v.id = 5")
-		return err
-	}))
-	var m waiting
-	o.must(o.db.QueryRow("SELECT id FROM messages").Scan(&m.id))
-	for tries := range 2 * maxTries {
-		if got, err := o.IsReminding(o.id); !got || err != nil {
+	_, err := o.db.TestingOnlyDB().Exec("INSERT INTO messages (kind, poll, voter, serial) SELECT 'reminder', poll, id, serial FROM voters WHERE id = 5")
+	o.must(err)
+	m := o.nextMessage()
+	for tries := range 2 * store.MaxTries {
+		if got, err := o.Outbox.IsReminding(o.id); !got || err != nil {
 			t.Errorf("after %d tries: %t, %v", tries, got, err)
 		}
-		o.must((&sender{Desk: o.Desk}).postpone(m, "hung up", time.Now()))
+		o.must(o.db.Messages.Postpone(m, "hung up", time.Now()))
 	}
 }
 
@@ -100,7 +101,7 @@ func TestThoseWhoHaveVotedAreToldThatTheyHaveNot(t *testing.T) {
 	o.open()
 	box := o.mailbox(func(mailbox.Message) error { return nil })
 	o.stop()
-	o.must(o.Remind(o.id, time.Now()))
+	o.must(o.Outbox.Remind(o.id, time.Now()))
 	o.must(o.catchUp(o.Context(), o.id))
 	for voter := range uint32(10) {
 		o.must(o.vote(o.link(voter)))
@@ -121,13 +122,13 @@ func TestAFullDiskRepeatsNoMessageAndIsShown(t *testing.T) {
 	o.open()
 	box := o.mailbox(func(m mailbox.Message) error {
 		if m.To == address(5) {
-			o.db.Exec("PRAGMA query_only = ON")
+			o.db.TestingOnlyDB().Exec("PRAGMA query_only = ON")
 		}
 		return nil
 	})
-	o.must(o.Invite(o.id))
+	o.must(o.Outbox.Invite(o.id))
 	o.await(func(s Status) bool { return s.MailTrouble != "" || len(box.Messages()) > 7 })
-	_, err := o.db.Exec("PRAGMA query_only = OFF")
+	_, err := o.db.TestingOnlyDB().Exec("PRAGMA query_only = OFF")
 	o.must(err)
 	if sent := len(box.Messages()) - 1; sent != 6 {
 		t.Fatalf("%d messages have gone to 6 voters", sent)
@@ -145,14 +146,12 @@ func TestAMessageAfterARestoreHasAnIDOfItsOwn(t *testing.T) {
 	o.open()
 	o.stop()
 	resend := func(desk *office) string {
-		o.must(desk.Resend(o.id, 5))
+		o.must(desk.Outbox.Resend(o.id, 5))
 		i, err := desk.issuer(o.id)
 		o.must(err)
-		m, err := (&sender{Desk: desk.Desk}).nextMessage(i.Poll)
+		v, err := desk.db.Voters.Get(o.id, 5)
 		o.must(err)
-		v, err := getVoter(desk.db, o.id, 5)
-		o.must(err)
-		return i.message(m.id, m.kind, v).ID
+		return outbox.Compose(i.Poll, i.links, desk.nextMessage(), v).ID
 	}
 	restored := o.elsewhere()
 	first := resend(o)
@@ -169,15 +168,15 @@ func TestAWaitingReminderGivesWayToAFirstInvitation(t *testing.T) {
 	o, _ := newLoneOffice(t)
 	o.open()
 	box := o.mailbox(func(mailbox.Message) error { return nil })
-	o.must(o.Pause(o.id, true))
-	o.must(o.Remind(o.id, time.Now()))
-	o.await(func(s Status) bool { return s.Progress == Progress{ToInvite: 30, Reminding: 30} })
+	o.must(o.Outbox.Pause(o.id, true))
+	o.must(o.Outbox.Remind(o.id, time.Now()))
+	o.await(func(s Status) bool { return s.Progress == store.Progress{ToInvite: 30, Reminding: 30} })
 	o.must(o.vote(o.link(0)))
-	o.await(func(s Status) bool { return s.Progress == Progress{ToInvite: 29, Reminding: 29, NotNeeded: 1} })
+	o.await(func(s Status) bool { return s.Progress == store.Progress{ToInvite: 29, Reminding: 29, NotNeeded: 1} })
 
-	o.must(o.Invite(o.id))
+	o.must(o.Outbox.Invite(o.id))
 	status := o.await(func(s Status) bool { return s.Messages["waiting"] == 0 && s.Progress.Inviting == 0 })
-	if sent := len(box.Messages()) - 1; sent != 29 || status.Progress != (Progress{Reached: 29, Invited: 29, NotNeeded: 1}) {
+	if sent := len(box.Messages()) - 1; sent != 29 || status.Progress != (store.Progress{Reached: 29, Invited: 29, NotNeeded: 1}) {
 		t.Errorf("%d messages went to 29 voters, and the progress is %+v", sent, status.Progress)
 	}
 }

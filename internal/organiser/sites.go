@@ -2,25 +2,14 @@ package organiser
 
 import (
 	"context"
-	"database/sql"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
-
-// sites are where a poll's links lead.
-func (p *Poll) sites() (urls []string) {
-	if len(p.Sites) > 0 {
-		return p.Sites
-	}
-	for _, gateway := range p.job.GetRequested().GetGateways() {
-		urls = append(urls, strings.TrimRight(gateway.GetUrl(), "/"))
-	}
-	return urls
-}
 
 // noteSites follows the keepers' changes of gateways. A standing roll's record has the present ones.
 func (d *Desk) noteSites(ctx context.Context, c *client.Client, p *Poll) error {
@@ -28,10 +17,10 @@ func (d *Desk) noteSites(ctx context.Context, c *client.Client, p *Poll) error {
 		return d.refreshRoll(ctx, c, p)
 	}
 	sites, err := c.Gateways(ctx, p.Number)
-	if err != nil || ctx.Err() != nil || slices.Equal(sites, p.sites()) {
+	if err != nil || ctx.Err() != nil || slices.Equal(sites, p.SiteURLs()) {
 		return err
 	}
-	return d.set(p.ID, func(p *Poll) { p.Sites = sites })
+	return d.db.Set(p.ID, func(p *Poll) { p.Sites = sites })
 }
 
 // heardSites has the network's answer, and what the store had before it. A store that has changed since may know better.
@@ -57,12 +46,12 @@ func (d *Door) FollowSites(ctx context.Context) (stop func()) {
 func (d *Door) learnSites(ctx context.Context, limit time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	p, err := getPoll(d.desk.db, d.id)
+	p, err := d.desk.db.Polls.Get(d.id)
 	if err != nil {
 		return
 	}
 	if sites, err := d.desk.presentSites(ctx, p); err == nil && ctx.Err() == nil && len(sites) > 0 {
-		d.sites.Store(&heardSites{present: sites, stored: p.sites()})
+		d.sites.Store(&heardSites{present: sites, stored: p.SiteURLs()})
 	}
 }
 
@@ -91,9 +80,9 @@ func (d *Desk) keepGateways() error {
 		return err
 	}
 	isNew := false
-	err = d.transact(func(tx *sql.Tx) error {
+	err = d.db.Transact(func(tx *store.Tables) error {
 		var m membership
-		if err := getSetting(tx, "network", &m); err != nil || m.Seed == nil { // a register is told its gateways
+		if err := tx.Settings.Get("network", &m); err != nil || m.Seed == nil { // a register is told its gateways
 			return err
 		}
 		for _, url := range c.NetworkURLs(client.Settings{}) {
@@ -104,7 +93,7 @@ func (d *Desk) keepGateways() error {
 		if !isNew {
 			return nil
 		}
-		return putSetting(tx, "network", m)
+		return tx.Settings.Put("network", m)
 	})
 	if isNew && err == nil {
 		d.disconnect()

@@ -35,7 +35,7 @@ func TestBugAFarChairWaitsOverFiveSecondsForTheResult(t *testing.T) {
 	o.await(func(s Status) bool { return s.Voted == 1 })
 	near, key, err := o.account()
 	o.must(err)
-	far, err := client.New(client.Config{Genesis: near.Genesis(), Gateways: o.poll().sites(), HTTPClient: &http.Client{Transport: ocean{o}}})
+	far, err := client.New(client.Config{Genesis: near.Genesis(), Gateways: o.poll().SiteURLs(), HTTPClient: &http.Client{Transport: ocean{o}}})
 	o.must(err)
 	defer far.Close()
 	observer := observing.New(far).NewObserver()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
-	"database/sql"
 	"math/rand/v2"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -34,15 +34,6 @@ func RollRecord(ctx context.Context, c *client.Client, made *api.VoterRoll) (*ap
 		Breakdowns: made.Breakdowns, UsedBreakdowns: plan.Dividing(made.Breakdowns),
 	}
 	return &api.Job{Id: made.Id, Stage: api.Stage_STAGE_VOTING, Requested: &api.Requested{Spec: spec, Gateways: records.Gateways(settings.Gateways, nil)}}, nil
-}
-
-// describeRoll gives a [RollRecord] what only the store knows.
-func (p *Poll) describeRoll(spec *api.JobSpec) {
-	if spec == nil { // a reset came before the roll was first read
-		return
-	}
-	spec.Title, spec.Description, spec.Organiser, spec.Contact = p.Plan.Title, p.Plan.Description, p.Plan.Organiser, p.Plan.Contact
-	spec.WeightDecimals, p.Standing.Number = uint32(p.Standing.Decimals), spec.Roll
 }
 
 // refreshRoll is [Desk.Refresh] for a roll's own row.
@@ -81,7 +72,7 @@ func RollToMake(registrar ed25519.PrivateKey, members *roll.List) (*api.MakeRoll
 
 // enrolFirst lists the members that a standing roll is made with, and refuses any others. Which numbers
 // have voted is public, so they are shuffled, and by the registrar's key, so that a lost store can be made again.
-func (r *Roll) enrolFirst(tx *sql.Tx, registrar ed25519.PrivateKey, members *roll.List, digest []byte) (err error) {
+func enrolFirst(tx *store.Tables, p *Poll, registrar ed25519.PrivateKey, members *roll.List, digest []byte) (err error) {
 	serials := make([]uint32, members.Size)
 	lots := rand.NewChaCha8(sha256.Sum256(append(registrar.Seed(), "quorumglass/v3/roll-order"...)))
 	for i := range serials { // rand.Shuffle does not promise the same order in every version of Go
@@ -89,13 +80,12 @@ func (r *Roll) enrolFirst(tx *sql.Tx, registrar ed25519.PrivateKey, members *rol
 		serials[i] = serials[j]
 		serials[j] = uint32(i)
 	}
-	// The index of numbers fills in no order, and is written out again and again unless it fits. SQLite takes only what it uses.
-	if _, err := tx.Exec("PRAGMA cache_size = -180000"); err != nil {
+	if err := tx.Members.ExpectMany(); err != nil {
 		return err
 	}
 	h := rollchange.NewHeadcount(registrar, members.Groups)
 	var readErr error
-	err = r.enrol(tx, func(yield func(Member) bool) {
+	err = tx.Members.Enrol(p, func(yield func(Member) bool) {
 		readErr = members.Each(func(place uint32, v roll.Voter) error {
 			member := Member{ID: place, Serial: serials[place], Voter: h.Spelt(v)}
 			if h.Add(member); !yield(member) {
@@ -110,35 +100,35 @@ func (r *Roll) enrolFirst(tx *sql.Tx, registrar ed25519.PrivateKey, members *rol
 	case readErr == nil && !h.Matches(digest):
 		return rollchange.Error{Obstacle: rollchange.OtherFirstRoll}
 	}
-	r.Standing.Decimals, r.Standing.Members = members.Decimals, h.Numbers()
+	p.Standing.Decimals, p.Standing.Members = members.Decimals, h.Numbers()
 	return readErr
 }
 
 // readStanding returns a poll with its standing roll, if it has one, as the ledger now has that.
 func (d *Desk) readStanding(ctx context.Context, c *client.Client, id string) (*Poll, error) {
-	p, err := getPoll(d.db, id)
+	p, err := d.db.Polls.Get(id)
 	if err != nil || p.Standing == nil || p.Standing.Number == 0 {
 		return p, err
 	}
 	if err := d.readLedgerRoll(ctx, c, p); err != nil {
 		return nil, err
 	}
-	return getPoll(d.db, id)
+	return d.db.Polls.Get(id)
 }
 
 // electorate returns whom a new poll on a standing roll would be for, and refuses a store that cannot tell.
 // Beside a [rollchange.Error] it still gives those whom the store has.
 func (d *Desk) electorate(front string) (e plan.Electorate, err error) {
-	err = d.transact(func(tx *sql.Tx) error {
-		p, err := getPoll(tx, front)
+	err = d.db.Transact(func(tx *store.Tables) error {
+		p, err := tx.Polls.Get(front)
 		if err != nil {
 			return err
 		}
-		h, err := p.countHeads(tx, d.registrar(p))
+		h, err := countHeads(tx, p, d.registrar(p))
 		if err != nil {
 			return err
 		}
-		spec := p.job.Spec()
+		spec := p.Job.Spec()
 		e.Roll = &api.VoterRoll{Id: p.Number, Registrar: spec.GetRegistrar(), Breakdowns: spec.GetBreakdowns(), Revision: p.Ledger.Revision, Size: p.Ledger.Size}
 		e.Crowds, e.Decimals = h.Crowds(), p.Standing.Decimals
 		switch {
@@ -152,61 +142,39 @@ func (d *Desk) electorate(front string) (e plan.Electorate, err error) {
 	return e, err
 }
 
-// takeUpStandingLinks is [Poll.takeUpLinks] for a standing roll.
-func (p *Poll) takeUpStandingLinks(tx *sql.Tx, registrar ed25519.PrivateKey) error {
+// takeUpStandingLinks is [takeUpLinks] for a standing roll.
+func takeUpStandingLinks(tx *store.Tables, p *Poll, registrar ed25519.PrivateKey) error {
 	var behind []Member
 	for serial, generation := range p.Ledger.Generations {
-		holders, err := p.holders(tx, "AND serial = ? AND generation < ?", serial, generation)
+		holders, err := tx.Members.List(p, store.WithSerial(serial))
 		if err != nil {
 			return err
 		}
-		behind = append(behind, holders...)
+		if len(holders) > 0 && holders[0].Generation < generation {
+			behind = append(behind, holders[0])
+		}
 	}
 	if len(behind) == 0 {
 		return nil
 	}
-	front, err := getPoll(tx, p.Standing.Front)
+	front, err := tx.Polls.Get(p.Standing.Front)
 	if err != nil {
 		return err
 	}
-	h, err := front.countHeads(tx, registrar)
+	h, err := countHeads(tx, front, registrar)
 	if err != nil || !h.Matches(p.Ledger.Digest) {
 		return err
 	}
 	for i, v := range behind {
 		behind[i].Generation = p.Ledger.Generations[v.Serial]
 	}
-	return p.putMembers(tx, behind)
-}
-
-// putMembers adds each, or changes one who has an earlier link. What was sent with that link no longer counts.
-func (r *Roll) putMembers(tx *sql.Tx, members []Member) error {
-	for _, v := range members {
-		if err := r.keepSignin(tx, v); err != nil {
-			return err
-		}
-		put, err := tx.Exec(`INSERT INTO members VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9) ON CONFLICT (roll, id)
-			DO UPDATE SET generation = ?4, name = ?5, email = ?6, weight = ?7, grouping = ?8 WHERE generation < ?4`,
-			r.rollID, v.ID, v.Serial, v.Generation, v.Name, v.Email, int64(v.Weight), v.Group, v.Row)
-		if err != nil {
-			return err
-		}
-		if changed, _ := put.RowsAffected(); changed == 0 || v.Generation == 0 {
-			continue
-		}
-		_, err = tx.Exec(`UPDATE messages SET serial = ?, state = iif(state = 'waiting', 'dropped', state)
-			WHERE poll IN (SELECT id FROM polls WHERE roll = ?) AND voter = ?`, uint32(earlierLink), r.rollID, v.ID)
-		if err != nil {
-			return err
-		}
-	}
-	return tx.QueryRow("SELECT count(*) FROM members WHERE roll = ? AND weight > 0", r.rollID).Scan(&r.Standing.Members)
+	return tx.Members.Put(p, behind)
 }
 
 // countHeads is for a standing roll's own row.
-func (p *Poll) countHeads(s source, registrar ed25519.PrivateKey) (h *rollchange.Headcount, err error) {
-	h = rollchange.NewHeadcount(registrar, p.job.Spec().GetBreakdowns())
-	for v := range p.each(s, &err) {
+func countHeads(tx *store.Tables, p *Poll, registrar ed25519.PrivateKey) (h *rollchange.Headcount, err error) {
+	h = rollchange.NewHeadcount(registrar, p.Job.Spec().GetBreakdowns())
+	for v := range tx.Members.Each(p, &err) {
 		h.Add(v)
 	}
 	return h, err

@@ -2,9 +2,6 @@ package organiser
 
 import (
 	"cmp"
-	"encoding/json"
-	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -12,13 +9,14 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // A Status is all that may be shown of a poll. It needs no network.
 type Status struct {
 	roll.Form
-	Public
+	store.Public
 	Stage    Stage  `json:"stage"`
 	Title    string `json:"title"`
 	ClosesMs int64  `json:"closes_ms,omitempty"`
@@ -64,7 +62,7 @@ type Status struct {
 	Untold []rollchange.Untold `json:"untold,omitempty"`
 	// Messages counts the voters by the state of their latest message. It has "no-address" and "none" too.
 	Messages map[string]int `json:"messages,omitempty"`
-	Progress Progress       `json:"progress"`
+	Progress store.Progress `json:"progress"`
 	// MailDelay says why messages are waiting that will go by themselves.
 	MailDelay string `json:"mail_delay,omitempty"`
 	// SendingMs is how long the invitations that have not gone would take, and MailWarning says so if that is too long.
@@ -87,19 +85,19 @@ type Turnout struct {
 	Voted     int    `json:"voted"`
 }
 
-func (p *Poll) summary() Status {
-	job, spec := p.job, p.job.Spec()
+func summaryOf(p *Poll) Status {
+	job, spec := p.Job, p.Job.Spec()
 	s := Status{
 		Public: p.Public, Stage: p.Stage(), Title: cmp.Or(spec.GetTitle(), p.Plan.Title), ClosesMs: job.ClosesMs(),
 		Failure: whyFailed(job), Cancelled: job.GetFinal().GetFailure() == api.Failure_FAILURE_CANCELLED, Fee: spec.GetFee(),
 		Turnout:    Turnout{Voters: int(job.RollSize()), Voted: int(job.GetTurnout().GetBallots())},
 		MinBallots: spec.GetMinBallots(), GroupMinimum: spec.GetGroupMinimum(), Revoked: cmp.Or(job.GetFinal().GetRoll(), job.GetRoll()).GetRevoked(),
-		OpensMs: spec.GetOpensMs(), Moves: organising.Moves(job), NewsMs: p.newsMs(), Locked: p.isLocked(), Resaving: p.archiveAwaitsRelease(),
+		OpensMs: spec.GetOpensMs(), Moves: organising.Moves(job), NewsMs: newsMs(p), Locked: p.IsLocked(), Resaving: archiveAwaitsRelease(p),
 	}
 	if s.Title == "" && p.InMeeting && len(p.Plan.Questions) > 0 {
 		s.Title = p.Plan.Questions[0].Text
 	}
-	s.Quorum, s.MaySetAside, s.SetAside = p.quorum(), spec.GetMaySetAside(), job.WasSetAside()
+	s.Quorum, s.MaySetAside, s.SetAside = quorumOf(p), spec.GetMaySetAside(), job.WasSetAside()
 	if s.SetAside {
 		s.Failure = "You set it aside, so its votes were never opened and nothing is decided."
 	}
@@ -109,29 +107,25 @@ func (p *Poll) summary() Status {
 		s.CannotClose = Explain(organising.CheckEarlyClose(job, time.Now()))
 	}
 	if p.Standing != nil {
-		s.Roll, s.Voters = p.Standing.Front, p.standingVoters(nil)
+		s.Roll, s.Voters = p.Standing.Front, standingVoters(p, nil)
 	}
-	if sites := p.sites(); len(sites) > 0 && p.IsRoll {
-		s.Page = sites[0]
-	} else if len(sites) > 0 {
-		s.Page = fmt.Sprintf("%s/results/%d", sites[0], p.Number)
-	}
+	s.Page = p.Page()
 	return s
 }
 
 // List returns every poll, the newest first, without its groups and messages.
 func (d *Desk) List() ([]Status, error) {
-	return d.summaries(d.polls())
+	return d.summaries(d.db.Polls.All())
 }
 
 func (d *Desk) summaries(polls []*Poll, err error) ([]Status, error) {
 	all := make([]Status, len(polls))
 	for i, p := range polls {
-		all[i] = p.summary()
+		all[i] = summaryOf(p)
 		all[i].Presence, all[i].Danger = d.lookout.report(p)
-		if p.Standing != nil && !p.lacksHistory() {
-			shifts, unread := p.shifts(d.db)
-			all[i].Voters, err = p.standingVoters(shifts), cmp.Or(err, unread)
+		if p.Standing != nil && !p.LacksHistory() {
+			shifts, unread := d.db.History.Shifts(p)
+			all[i].Voters, err = standingVoters(p, shifts), cmp.Or(err, unread)
 		}
 	}
 	return all, err
@@ -139,38 +133,39 @@ func (d *Desk) summaries(polls []*Poll, err error) ([]Status, error) {
 
 // Status returns one poll in full.
 func (d *Desk) Status(id string) (Status, error) {
-	p, err := getPoll(d.db, id)
+	p, err := d.db.Polls.Get(id)
 	if err != nil {
 		return Status{}, err
 	}
-	s := p.summary()
+	s := summaryOf(p)
 	s.Presence, s.Danger = d.lookout.report(p)
-	batches, err := d.counts.of(d.db, p)
-	s.Form, s.Groups, s.Messages = p.form(), p.turnoutByGroup(batches), map[string]int{}
+	batches, err := d.db.CountVoters(p)
+	s.Form, s.Groups, s.Messages = p.Form(), turnoutByGroup(p, batches), map[string]int{}
 	var size int
 	for _, b := range batches {
-		size += b.size
-		s.Messages[b.state] += b.size
-		s.Unsent += b.unsent
-		s.Progress.add(b.progress)
-		s.Weighted = s.Weighted || b.isWeighted
+		size += b.Size
+		s.Messages[b.State] += b.Size
+		s.Unsent += b.Unsent
+		s.Progress.Add(b.Progress)
+		s.Weighted = s.Weighted || b.IsWeighted
 	}
 	s.Voters = size + len(p.Recalled)
 	d.explainWait(&s)
 	if p.Stage() == Voting {
-		err = cmp.Or(err, d.forecastMail(&s))
+		takes, warning, unread := d.Outbox.Forecast(s.Progress.ToInvite+s.Progress.Inviting, time.UnixMilli(s.ClosesMs))
+		s.SendingMs, s.MailWarning, err = takes.Milliseconds(), warning, cmp.Or(err, unread)
 	}
 	if p.Standing != nil {
-		shifts, unread := p.shifts(d.db)
-		s.Voters, s.Groups = p.standingVoters(shifts), p.turnoutByGroup(slices.Concat(batches, corrections(shifts)))
-		s.Spare = uint32(max(0, int(p.job.Spec().GetMaxVoters())-s.Voters))
+		shifts, unread := d.db.History.Shifts(p)
+		s.Voters, s.Groups = standingVoters(p, shifts), turnoutByGroup(p, slices.Concat(batches, corrections(shifts)))
+		s.Spare = uint32(max(0, int(p.Job.Spec().GetMaxVoters())-s.Voters))
 		return s, cmp.Or(err, unread)
 	}
 	c, unread := d.glance(p, size)
 	if p.Stage() == Voting {
 		s.Unlisted, s.Untold = c.Unlisted(), c.Untold()
 	}
-	c.Counted = p.CountIn(p.job)
+	c.Counted = p.CountIn(p.Job)
 	s.Voters += c.Unlisted() // they can vote, though this store cannot name them
 	if p.Issuing == nil {
 		s.Spare = c.Spare()
@@ -178,28 +173,21 @@ func (d *Desk) Status(id string) (Status, error) {
 	return s, cmp.Or(err, unread)
 }
 
-// glance is a census for a status, which is asked for often. Where voters keep their
-// numbers, it reads only those whose link was replaced, and the one with the last number.
+// glance is a census for a status, which is asked for often.
 func (d *Desk) glance(p *Poll, size int) (rollchange.Census, error) {
-	condition, args := "", []any{}
-	if p.keepsNumbers() {
-		replaced, _ := json.Marshal(slices.Collect(maps.Keys(p.Ledger.Generations))) // numbers cannot fail
-		condition = "AND serial IN (SELECT value FROM json_each(?) UNION SELECT max(serial) FROM members WHERE roll = ?)"
-		args = []any{string(replaced), p.rollID}
-	}
-	holders, err := p.holders(d.db, condition, args...)
+	holders, err := d.db.Members.List(p, store.ForAGlance(p))
 	return d.rollOf(p, slices.Values(holders), d.bestRoll(p)).Glance(size), err
 }
 
 // Sending is for a caller that follows the mail closely. Of what [Desk.List] leaves out, it counts only
 // the messages that are waiting. On a large roll, [Desk.Status] would keep the sender from the store.
 func (d *Desk) Sending(id string) (Status, error) {
-	p, err := getPoll(d.db, id)
+	p, err := d.db.Polls.Get(id)
 	if err != nil {
 		return Status{}, err
 	}
-	s, waiting := p.summary(), 0
-	err = d.db.QueryRow("SELECT count(*) FROM messages WHERE poll = ? AND state = 'waiting'", id).Scan(&waiting)
+	s := summaryOf(p)
+	waiting, err := d.db.Messages.CountWaiting(id)
 	s.Messages = map[string]int{"waiting": waiting}
 	d.explainWait(&s)
 	return s, err
@@ -207,30 +195,28 @@ func (d *Desk) Sending(id string) (Status, error) {
 
 // explainWait adds what only the running sender knows.
 func (d *Desk) explainWait(s *Status) {
-	if trouble, ok := d.unsavedTrouble.Load(s.ID); ok {
-		s.MailTrouble = trouble.(string)
-	}
+	s.MailTrouble = d.Outbox.Trouble(s.Public)
 	if s.Messages["waiting"] > 0 && !s.Paused {
-		s.MailDelay, _ = d.mailDelay.Load().(string)
+		s.MailDelay = d.Outbox.Delay()
 	}
 }
 
-func (p *Poll) turnoutByGroup(batches []voterCount) (groups []Turnout) {
-	form, places := p.form(), map[records.GroupName]int{}
-	for i, name := range records.GroupNames(p.job.Spec()) {
+func turnoutByGroup(p *Poll, batches []store.VoterCount) (groups []Turnout) {
+	form, places := p.Form(), map[records.GroupName]int{}
+	for i, name := range records.GroupNames(p.Job.Spec()) {
 		groups, places[name] = append(groups, Turnout{Breakdown: name.Breakdown, Group: name.Name}), i
-		if voted := p.job.GetTurnout().GetGroups(); i < len(voted) {
+		if voted := p.Job.GetTurnout().GetGroups(); i < len(voted) {
 			groups[i].Voted = int(voted[i])
 		}
 	}
 	for _, b := range batches {
-		for i, group := range form.Split(roll.Voter{Group: b.group}) {
+		for i, group := range form.Split(roll.Voter{Group: b.Group}) {
 			name := records.GroupName{Name: cmp.Or(group, roll.NoGroup)}
 			if i < len(form.Breakdowns) {
 				name.Breakdown = form.Breakdowns[i]
 			}
 			if place, ok := places[name]; ok {
-				groups[place].Voters += b.size
+				groups[place].Voters += b.Size
 			}
 		}
 	}

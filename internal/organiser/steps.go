@@ -4,27 +4,19 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"database/sql"
 	"encoding/json"
 	"errors"
 	"fmt"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 	"github.com/quorumglass/quorumglass/internal/protocol/price"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 // A large amendment takes many writes, and the ledger cannot take one back. So it begins only if the account can pay for all,
 // and once one is made it is finished, never given up. Until then the roll makes no poll and takes no other change.
-
-// stepFile has the [rollchange.Change] that was signed last. It is kept apart from the amendment, which is too large to store again at each step.
-const stepFile = "step"
-
-func forgetStep(tx *sql.Tx, front string) error {
-	_, err := tx.Exec("DELETE FROM files WHERE poll = ? AND name = ?", front, stepFile)
-	return err
-}
 
 // A Limit bounds the wait for one write.
 type Limit func(context.Context) (context.Context, context.CancelFunc)
@@ -45,9 +37,9 @@ func (e HalfMadeError) Unwrap() error { return e.Cause }
 func (d *Desk) settleAmendment(ctx context.Context, p *Poll, limit Limit) (refusal, err error) {
 	front, a := p.ID, p.Standing.Amendment
 	made, failure := d.takeSteps(ctx, p, limit)
-	isRefused := failure != nil && p.isHopeless(failure)
-	err = d.change(front, func(tx *sql.Tx, p *Poll) error {
-		if err := p.enterSteps(tx, d.registrar(p), a, made); err != nil {
+	isRefused := failure != nil && isHopeless(p, failure)
+	err = d.db.Change(front, func(tx *store.Tables, p *Poll) error {
+		if err := enterSteps(tx, p, d.registrar(p), a, made); err != nil {
 			return err
 		}
 		_, isOvertaken := errors.AsType[rollchange.Error](failure) // by a copy that has taken the roll over, and so has the last word
@@ -65,7 +57,7 @@ func (d *Desk) settleAmendment(ctx context.Context, p *Poll, limit Limit) (refus
 		case a.File == "":
 			p.Standing.Amendment = nil
 		}
-		return forgetStep(tx, front)
+		return tx.Files.Delete(front, store.StepFile)
 	})
 	if err != nil {
 		return nil, err
@@ -76,7 +68,11 @@ func (d *Desk) settleAmendment(ctx context.Context, p *Poll, limit Limit) (refus
 // takeSteps returns how many of the amendment's steps the ledger has made.
 func (d *Desk) takeSteps(ctx context.Context, p *Poll, limit Limit) (made int, err error) {
 	var signed *rollchange.Change
-	if err := getJSON(d.db, &signed, "SELECT content FROM files WHERE poll = ? AND name = ?", p.ID, stepFile); err != nil {
+	text, err := d.db.Files.Get(p.ID, store.StepFile)
+	if text != nil {
+		err = json.Unmarshal(text, &signed)
+	}
+	if err != nil {
 		return 0, err
 	}
 	a := p.Standing.Amendment
@@ -109,7 +105,7 @@ func (d *Desk) takeStep(ctx context.Context, p *Poll, change *rollchange.Change,
 		if err != nil {
 			return err
 		}
-		return putFile(d.db, p.ID, stepFile, signed)
+		return d.db.Files.Put(p.ID, store.StepFile, signed)
 	})
 }
 
@@ -140,7 +136,7 @@ func (d *Desk) checkFunds(ctx context.Context, a *rollchange.Amendment) error {
 }
 
 // enterSteps takes so many steps off the amendment, and gives the store their members.
-func (p *Poll) enterSteps(tx *sql.Tx, registrar ed25519.PrivateKey, a *rollchange.Amendment, made int) error {
+func enterSteps(tx *store.Tables, p *Poll, registrar ed25519.PrivateKey, a *rollchange.Amendment, made int) error {
 	if made == 0 {
 		return nil
 	}
@@ -150,41 +146,31 @@ func (p *Poll) enterSteps(tx *sql.Tx, registrar ed25519.PrivateKey, a *rollchang
 		if next.Change != nil {
 			p.Ledger.Note(next.Change, rollchange.Raised(members))
 		}
-		if err := p.noteHistory(tx, next.Change, members, a.Remakes); err != nil {
+		if err := tx.History.Note(p, next.Change, members, a.Remakes); err != nil {
 			return err
 		}
 		a.Entered = next.End
 	}
 	for _, v := range a.Named {
-		if _, err := tx.Exec("UPDATE members SET name = ? WHERE roll = ? AND id = ?", v.Name, p.rollID, v.ID); err != nil {
+		if err := tx.Members.SetName(p, v.ID, v.Name); err != nil {
 			return err
 		}
 	}
-	if err := p.noteSuccessions(tx, a.Predecessors); err != nil {
+	if err := tx.History.NoteSuccessions(p, a.Predecessors); err != nil {
 		return err
 	}
 	if a.Steps, a.Named, a.Predecessors = a.Steps[made:], nil, nil; len(a.Members) == 0 {
 		return nil
 	}
-	before, err := p.holders(tx, "AND id = ?", a.Members[first].ID) // an address is corrected for one member at a time
+	before, err := tx.Members.List(p, store.WithID(a.Members[first].ID)) // an address is corrected for one member at a time
 	if err != nil {
 		return err
 	}
 	for _, v := range before {
 		p.Standing.Former.Note(v, a.Members[first].Voter)
 	}
-	if err := cmp.Or(noteAdmitted(tx, a), p.putMembers(tx, a.Members[first:a.Entered])); err != nil {
+	if err := cmp.Or(tx.Polls.SetAdmitted(a.Admitted), tx.Members.Put(p, a.Members[first:a.Entered])); err != nil {
 		return err
 	}
-	return cmp.Or(p.takeUpLinks(tx, registrar), inviteNewLink(tx, p, a.Members[first].ID))
-}
-
-// noteAdmitted passes over the polls that this store lacks.
-func noteAdmitted(tx *sql.Tx, a *rollchange.Amendment) error {
-	for id, size := range a.Admitted {
-		if err := putJSON(tx, "UPDATE polls SET record = json_set(record, '$.admitted', json(?2)) WHERE id = ?1", id, size); err != nil {
-			return err
-		}
-	}
-	return nil
+	return cmp.Or(takeUpLinks(tx, p, registrar), tx.Messages.InviteNewLink(p, a.Members[first].ID))
 }

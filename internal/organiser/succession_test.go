@@ -71,7 +71,7 @@ func TestADeletedRollLeavesNoFormerName(t *testing.T) {
 		o.must(o.Amend(o.Context(), front, clubWith("Di")))
 		o.must(o.Delete(front))
 		var left int
-		if o.must(o.db.QueryRow("SELECT count(*) FROM successions").Scan(&left)); left != 0 {
+		if o.must(o.db.TestingOnlyDB().QueryRow("SELECT count(*) FROM successions").Scan(&left)); left != 0 {
 			o.Errorf("%d are left", left)
 		}
 	})

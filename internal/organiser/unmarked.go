@@ -2,10 +2,10 @@ package organiser
 
 import (
 	"context"
-	"database/sql"
 	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 	"github.com/quorumglass/quorumglass/internal/protocol/price"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
@@ -14,11 +14,11 @@ import (
 // marked before the roll's next poll. That changes no member, so nothing is stored first: the store takes up what the log shows.
 
 // unmarkedLeavers returns them with the generations that would mark them.
-func (p *Poll) unmarkedLeavers(s source) ([]Member, error) {
+func unmarkedLeavers(tx *store.Tables, p *Poll) ([]Member, error) {
 	if p.Standing == nil || len(p.Ledger.Generations) == 0 {
 		return nil, nil
 	}
-	gone, err := p.holders(s, "AND weight = 0")
+	gone, err := tx.Members.List(p, store.Leavers)
 	gone = slices.DeleteFunc(gone, func(v Member) bool { return records.IsVacant(p.Ledger.Generations[v.Serial]) })
 	for i, v := range gone {
 		gone[i].Generation = records.NextGeneration(p.Ledger.Generations[v.Serial], true)
@@ -28,11 +28,11 @@ func (p *Poll) unmarkedLeavers(s source) ([]Member, error) {
 
 // PriceOfMarks is what [Desk.MarkLeavers] will cost.
 func (d *Desk) PriceOfMarks(ctx context.Context, id string) (uint64, error) {
-	p, err := getPoll(d.db, id)
+	p, err := d.db.Polls.Get(id)
 	if err != nil {
 		return 0, err
 	}
-	gone, err := p.unmarkedLeavers(d.db)
+	gone, err := unmarkedLeavers(d.db.Tables, p)
 	if err != nil || len(gone) == 0 {
 		return 0, err
 	}
@@ -46,11 +46,11 @@ func (d *Desk) PriceOfMarks(ctx context.Context, id string) (uint64, error) {
 
 // MarkLeavers is given a revision at which the store's list was found to be the ledger's. It returns the one for the new poll.
 func (d *Desk) MarkLeavers(ctx context.Context, front string, revision uint64) (uint64, error) {
-	p, err := getPoll(d.db, front)
+	p, err := d.db.Polls.Get(front)
 	if err != nil || p.Ledger.Revision != revision { // the ledger will refuse that poll as stale
 		return revision, err
 	}
-	gone, err := p.unmarkedLeavers(d.db)
+	gone, err := unmarkedLeavers(d.db.Tables, p)
 	if err != nil {
 		return 0, err
 	}
@@ -59,12 +59,12 @@ func (d *Desk) MarkLeavers(ctx context.Context, front string, revision uint64) (
 		if err := d.changeRoll(ctx, p, change, rollchange.Raised(some), func() error { return nil }); err != nil {
 			return 0, err
 		}
-		err := d.change(front, func(tx *sql.Tx, p *Poll) error {
+		err := d.db.Change(front, func(tx *store.Tables, p *Poll) error {
 			if p.Standing.HistoryFrom == nil {
 				p.Standing.HistoryFrom = &change.Follows
 			}
 			p.Ledger.Note(change, rollchange.Raised(some))
-			return p.putMembers(tx, some)
+			return tx.Members.Put(p, some)
 		})
 		if err != nil {
 			return 0, err

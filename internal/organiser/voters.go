@@ -1,74 +1,15 @@
 package organiser
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
-
-// A Member is on a roll, whatever its polls.
-type Member = rollchange.Member
-
-// A Voter belongs to a launched poll.
-type Voter struct {
-	Member
-	Voted bool `json:"voted"`
-	// Revoked says that the desk lacks their present link, and so cannot tell if they have voted. Only [Desk.Voters] sets it.
-	Revoked bool `json:"revoked,omitempty"`
-	// Unread says that the poll has closed, and the desk lacks some who voted, of whom this may be one. Left says that
-	// they are no longer a member of the standing roll. Only [Desk.Voters] sets these too.
-	Unread bool `json:"unread,omitempty"`
-	Left   bool `json:"left,omitempty"`
-	// Message is the latest that was meant for their present link.
-	Message Delivery `json:"message,omitzero"`
-}
-
-// HasVoted is "yes", "no" or "unknown".
-func (v Voter) HasVoted() string {
-	switch {
-	case v.Voted:
-		return "yes"
-	case v.Revoked, v.Unread:
-		return "unknown"
-	}
-	return "no"
-}
-
-// A Delivery is what became of a message.
-type Delivery struct {
-	Kind string `json:"kind"`
-	// State is "waiting", "sent" (the mail server took it), "failed", or "dropped" (it was no longer needed).
-	State  string `json:"state"`
-	Detail string `json:"detail,omitempty"`
-	TimeMs int64  `json:"time_ms,omitempty"`
-}
-
-func queryVoters(s source, poll, condition string, args ...any) ([]Voter, error) {
-	return list(s, func(v *Voter) []any {
-		m := &v.Message
-		return []any{&v.ID, &v.Serial, &v.Generation, &v.Name, &v.Email, &v.Weight, &v.Group, &v.Voted, &m.Kind, &m.State, &m.Detail, &m.TimeMs}
-	}, `SELECT v.id, v.serial, generation, name, email, weight, grouping, voted, ifnull(kind, ''), ifnull(state, ''), ifnull(detail, ''), ifnull(time_ms, 0)
-		FROM voters v LEFT JOIN messages m ON m.id = (`+latestMessage+`)
-		WHERE v.poll = ? `+condition+` ORDER BY v.id`, append([]any{poll}, args...)...)
-}
-
-const latestMessage = "SELECT max(id) FROM messages INDEXED BY messages_by_voter WHERE poll = v.poll AND voter = v.id AND serial = v.serial"
-
-const errNoSuchVoter = Problem("This poll has no such voter.")
-
-func getVoter(s source, poll string, id uint32) (Voter, error) {
-	voters, err := queryVoters(s, poll, "AND v.id = ?", id)
-	if err != nil {
-		return Voter{}, err
-	}
-	if len(voters) == 0 {
-		return Voter{}, errNoSuchVoter
-	}
-	return voters[0], nil
-}
 
 // Selections names the parts of a poll's voters that can be asked for.
 var Selections = map[string]func(Voter) bool{
@@ -85,17 +26,17 @@ func (d *Desk) Voters(id, selection, search string) ([]Voter, error) {
 	if !ok {
 		return nil, problemf("There is no selection of voters called %q.", selection)
 	}
-	p, err := getPoll(d.db, id)
+	p, err := d.db.Polls.Get(id)
 	if err != nil {
 		return nil, err
 	}
-	voters, err := queryVoters(d.db, id, "")
+	voters, err := d.db.Voters.All(id)
 	if err != nil {
 		return nil, err
 	}
-	shifts, err := p.shifts(d.db)
-	voters = p.votersAmong(voters, shifts)
-	lacksSome := p.hasClosed() && p.lacksTurnout()
+	shifts, err := d.db.History.Shifts(p)
+	voters = votersAmong(p, voters, shifts)
+	lacksSome := p.HasClosed() && p.LacksTurnout()
 	if lacksSome && strings.HasSuffix(selection, "voted") && d.isOutlived(p) {
 		return nil, Problem("The network no longer keeps who voted, and not all were read in time, so that list would be short. The list of everyone says what is known.")
 	}
@@ -111,5 +52,42 @@ func (d *Desk) Voters(id, selection, search string) ([]Voter, error) {
 
 func (d *Desk) isOutlived(p *Poll) bool {
 	c, err := d.connect()
-	return err == nil && client.Outlived(c.Genesis(), p.job)
+	return err == nil && client.Outlived(c.Genesis(), p.Job)
+}
+
+// votersAmong turns the present members into the poll's voters. While it is open, links are made from these, so members stay as they are now.
+func votersAmong(p *Poll, members []Voter, shifts map[uint32]rollchange.Shift) []Voter {
+	for i, v := range members {
+		if moved, ok := shifts[v.ID]; ok && p.HasClosed() {
+			members[i].Weight, members[i].Group = moved.Then.Weight, moved.Then.Group
+		}
+	}
+	for _, moved := range shifts {
+		if moved.Now.Weight == 0 {
+			members = append(members, Voter{Member: moved.Then, Voted: moved.Voted, Left: true})
+		}
+	}
+	slices.SortFunc(members, func(a, b Voter) int { return cmp.Compare(a.ID, b.ID) })
+	return slices.DeleteFunc(members, func(v Voter) bool { return v.Weight == 0 })
+}
+
+// corrections turn counts of the present members into counts of the poll's voters.
+func corrections(shifts map[uint32]rollchange.Shift) (all []store.VoterCount) {
+	for _, moved := range shifts {
+		if moved.Now.Weight > 0 {
+			all = append(all, store.VoterCount{Group: moved.Now.Group, Size: -1})
+		}
+		if moved.Then.Weight > 0 {
+			all = append(all, store.VoterCount{Group: moved.Then.Group, Size: 1})
+		}
+	}
+	return all
+}
+
+// standingVoters is how many voters a standing roll or one of its polls has.
+func standingVoters(p *Poll, shifts map[uint32]rollchange.Shift) int {
+	if p.Admitted.Voters > 0 && p.LacksHistory() {
+		return int(p.Admitted.Voters)
+	}
+	return max(p.ListedVoters(shifts), int(p.Job.GetTurnout().GetBallots()))
 }

@@ -135,7 +135,7 @@ func visitAtAnotherTime(t *testing.T, o *office, network *devnet.Network, by tim
 		d, err := Open(config)
 		o.must(err)
 		defer d.Close()
-		p, err := getPoll(d.db, o.id)
+		p, err := d.db.Polls.Get(o.id)
 		o.must(err)
 		visit(d, t.Context(), p)
 	})

@@ -16,6 +16,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 	"github.com/quorumglass/quorumglass/internal/organiser/vault"
 )
 
@@ -77,7 +78,7 @@ func (o *office) launchAndShut() (id string, poll *voting.Poll) {
 		if link, err := desk.Link(id, 0); err == nil {
 			o.castWith(poll, link, []voting.Answer{{0}})
 			return id, poll
-		} else if errors.Is(err, organiser.ErrClosed) {
+		} else if errors.Is(err, store.ErrClosed) {
 			break
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 )
 
@@ -108,7 +109,7 @@ type verdict struct {
 var socketWords = regexp.MustCompile(`Unavailable: dial tcp(?: \S+)?: (?:connect: )?|: context deadline exceeded$`)
 
 func Judge(err error) verdict {
-	if errors.Is(err, organiser.ErrClosed) {
+	if errors.Is(err, store.ErrClosed) {
 		err = api.Refuse(api.Reason_REASON_TOO_LATE, "the poll has closed")
 	}
 	v := verdict{Error: oneLine(err.Error()), Code: ExitError}

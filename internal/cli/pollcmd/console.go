@@ -16,6 +16,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/console"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 	"github.com/quorumglass/quorumglass/internal/resultview"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
@@ -130,7 +131,7 @@ func consolePath(dir string) (string, error) {
 	return filepath.Abs(filepath.Join(dir, "console.sqlite"))
 }
 
-func WithDesk(dir string, keys organiser.Keys, use func(desk *organiser.Desk, dir string) error) error {
+func WithDesk(dir string, keys store.Keys, use func(desk *organiser.Desk, dir string) error) error {
 	path, err := consolePath(dir)
 	if err != nil {
 		return err

@@ -2,7 +2,6 @@ package pollcmd
 
 import (
 	"context"
-	"database/sql"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -15,6 +14,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/console"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
+	"github.com/quorumglass/quorumglass/internal/organiser/vault"
 )
 
 // The result is saved as the console saves it, and read as a browser reads it: a number in JSON becomes a float.
@@ -32,16 +33,16 @@ func TestTheConsolesPageGetsALargeTotalToTheLastDigit(t *testing.T) {
 	})
 	check(err)
 	path := filepath.Join(t.TempDir(), "console.sqlite")
-	desk, err := organiser.Open(organiser.Config{Path: path})
+	config := organiser.Config{Path: path, Keys: vault.Keeper{Store: new(vault.Memory)}.Key}
+	desk, err := organiser.Open(config)
 	check(err)
 	id, err := desk.NewDraft(plan.Poll{})
 	check(errors.Join(err, desk.Close()))
-	db, err := sql.Open("sqlite3", path)
+	db, err := store.Open(path, config.Keys)
 	check(err)
-	_, err = db.Exec("INSERT INTO files VALUES (?, 'result.json', ?)", id, forms["json"])
-	check(errors.Join(err, db.Close()))
+	check(errors.Join(db.Files.PutResult(id, "json", forms["json"]), db.Close()))
 
-	desk, err = organiser.Open(organiser.Config{Path: path})
+	desk, err = organiser.Open(config)
 	check(err)
 	defer desk.Close()
 	c, err := console.Listen(desk, 0, nil)

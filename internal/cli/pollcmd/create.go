@@ -23,6 +23,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/outside"
 	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/outbox"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
@@ -37,7 +38,7 @@ type creation struct {
 	onlyQuote bool
 	paying    paying.Flags
 	// mail is only for a warning.
-	mail organiser.Mail
+	mail outbox.Mail
 
 	// These are for a poll of a standing roll.
 	registerPath string
@@ -326,7 +327,7 @@ func (cr *creation) quote(ctx context.Context, s *command.Session, c *client.Cli
 	if err != nil {
 		return nil, err
 	}
-	if warning := cr.mail.Warning(organiser.Addressed(list.Roll), 0, time.UnixMilli(spec.ClosesMs)); warning != "" {
+	if warning := cr.mail.Warning(outbox.Addressed(list.Roll), 0, time.UnixMilli(spec.ClosesMs)); warning != "" {
 		s.Warn("%s", warning)
 	}
 	warnOfSmallGroups(s, quote.Spec, list.Groups(list.Roll))

@@ -25,8 +25,10 @@ import (
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/outbox"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/post"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 	"github.com/quorumglass/quorumglass/internal/resultview"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
@@ -37,7 +39,7 @@ type outreach struct {
 	isForRoll    bool
 	issuer       issuer
 	registerPath string
-	mail         organiser.Mail
+	mail         outbox.Mail
 	text         organiser.Text
 	bodyPath     string
 }
@@ -76,7 +78,7 @@ func (o *outreach) withDesk(ctx context.Context, s *command.Session, poll string
 	defer desk.Close()
 	lent := &lentDesk{desk.Desk, desk.ID}
 	// A reminder lasts only as long as its command, which may have been killed.
-	if err := desk.DropReminders(lent.id); err != nil {
+	if err := desk.Outbox.DropReminders(lent.id); err != nil {
 		return err
 	}
 	refreshing, cancel := s.LimitStall(ctx)
@@ -101,7 +103,7 @@ func (d *lentDesk) warnIfBehind(s *command.Session, file string) error {
 	return err
 }
 
-func (o *outreach) openRegister(ctx context.Context, s *command.Session, c *client.Client, number string, mail *organiser.Mail) (*organiser.Register, error) {
+func (o *outreach) openRegister(ctx context.Context, s *command.Session, c *client.Client, number string, mail *outbox.Mail) (*organiser.Register, error) {
 	if err := o.issuer.readKey(s); err != nil {
 		return nil, err
 	}
@@ -163,7 +165,7 @@ func (o *outreach) reword(desk *organiser.Desk, id string, which func(*organiser
 		}
 		text.Body = strings.ReplaceAll(string(body), "\r\n", "\n")
 	}
-	return desk.SetWording(id, status.Wording)
+	return desk.Outbox.SetWording(id, status.Wording)
 }
 
 func inviteCommand(kind string) *cobra.Command {
@@ -186,12 +188,12 @@ what has not been sent. "` + kind + ` voters" shows what became of each message.
 			return err
 		}
 		if testTo != "" {
-			if err := desk.SendTest(ctx, id, testTo); err != nil {
+			if err := desk.Outbox.SendTest(ctx, id, testTo); err != nil {
 				return err
 			}
 			return s.Print(testedView{testTo})
 		}
-		if err := desk.Invite(id); err != nil {
+		if err := desk.Outbox.Invite(id); err != nil {
 			return err
 		}
 		return sendAll(ctx, s, desk)
@@ -256,7 +258,7 @@ func (o *outreach) remindWhenDue(ctx context.Context, s *command.Session, poll s
 			if err != nil {
 				return err
 			}
-			due, known = organiser.FollowMoves(due, status.Moves[min(known, len(status.Moves)):]), len(status.Moves)
+			due, known = store.FollowMoves(due, status.Moves[min(known, len(status.Moves)):]), len(status.Moves)
 			if putOff = time.Until(due.Round(0)) > 0; putOff {
 				return nil
 			}
@@ -275,7 +277,7 @@ func (o *outreach) setReminder(desk *lentDesk, due time.Time) error {
 	if err := o.rewordReminder(desk); err != nil {
 		return err
 	}
-	return desk.Remind(desk.id, due)
+	return desk.Outbox.Remind(desk.id, due)
 }
 
 func (o *outreach) remind(ctx context.Context, s *command.Session, desk *lentDesk, due time.Time) error {
@@ -287,9 +289,9 @@ func (o *outreach) remind(ctx context.Context, s *command.Session, desk *lentDes
 
 // remindOrSet sets a reminder that is not due yet. It begins none while one is unfinished, since this is then most likely the same command again.
 func (o *outreach) remindOrSet(ctx context.Context, s *command.Session, desk *lentDesk, due, asked time.Time, anew bool) (isSet bool, err error) {
-	unfinished, err := desk.IsReminding(desk.id)
+	unfinished, err := desk.Outbox.IsReminding(desk.id)
 	unfinished = unfinished && !anew
-	switch past := organiser.CheckReminderTime(due, asked); {
+	switch past := outbox.CheckReminderTime(due, asked); {
 	case err != nil:
 		return false, err
 	case !unfinished && past != nil:
@@ -308,12 +310,12 @@ func (o *outreach) remindOrSet(ctx context.Context, s *command.Session, desk *le
 
 // sendOn is sendAll after any pause, for a reminder that this run may have begun.
 func sendOn(ctx context.Context, s *command.Session, desk *lentDesk, begun bool) error {
-	if err := desk.Pause(desk.id, false); err != nil {
+	if err := desk.Outbox.Pause(desk.id, false); err != nil {
 		return err
 	}
 	start := time.Now()
 	err := sendAll(ctx, s, desk)
-	return cmp.Or(err, desk.KeepLastRefusals(desk.id, start, begun))
+	return cmp.Or(err, desk.Outbox.KeepLastRefusals(desk.id, start, begun))
 }
 
 // whenDue calls do at a time by the wall clock, and again for as long as the desk is in use or the network is out of reach.
@@ -330,7 +332,7 @@ func whenDue(ctx context.Context, due time.Time, do func() error) error {
 			continue
 		}
 		err := do()
-		if !command.Is[organiser.InUseError](err) && !api.ReasonOf(err).Retryable() && !errors.Is(err, context.DeadlineExceeded) {
+		if !command.Is[store.InUseError](err) && !api.ReasonOf(err).Retryable() && !errors.Is(err, context.DeadlineExceeded) {
 			return err
 		}
 	}
@@ -385,7 +387,7 @@ const goesOn = "nobody is lost: the same command goes on from here"
 
 // awaitTurnoutIfReminding waits no longer than the timeout. Invitations need no network.
 func (d *lentDesk) awaitTurnoutIfReminding(ctx context.Context, s *command.Session, status organiser.Status) error {
-	reminding, err := d.IsReminding(d.id)
+	reminding, err := d.Outbox.IsReminding(d.id)
 	if err != nil || (!reminding && status.Messages["waiting"] > 0) {
 		return err
 	}

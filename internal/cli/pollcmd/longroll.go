@@ -13,7 +13,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	counting "github.com/quorumglass/quorumglass/internal/count"
-	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/outbox"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
@@ -133,6 +133,6 @@ func (r *rollSource) readWhole(lines int) (rollView, error) {
 		v.Roll = append(v.Roll, member)
 		return nil
 	})
-	v.TotalWeight, v.NoAddress, v.Distinctive = v.weighed(v.Roll.Weight()), len(v.Roll)-organiser.Addressed(v.Roll), v.Roll.Distinctive()
+	v.TotalWeight, v.NoAddress, v.Distinctive = v.weighed(v.Roll.Weight()), len(v.Roll)-outbox.Addressed(v.Roll), v.Roll.Distinctive()
 	return v, err
 }

@@ -7,15 +7,15 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/quorumglass/quorumglass/internal/cli/command"
-	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/outbox"
 	"github.com/quorumglass/quorumglass/internal/organiser/post"
 )
 
 // addPaceFlags adds those that decide how long invitations take.
-func addPaceFlags(flags *pflag.FlagSet, m *organiser.Mail) {
+func addPaceFlags(flags *pflag.FlagSet, m *outbox.Mail) {
 	flags.StringVar(&m.Host, "smtp-host", "", "the `name` of the mail server for invitations")
 	flags.StringVar(&m.User, "smtp-user", "", "your user name there")
-	flags.IntVar(&m.PerMinute, "per-minute", organiser.DefaultRate, "how many messages may go in a minute")
+	flags.IntVar(&m.PerMinute, "per-minute", outbox.DefaultRate, "how many messages may go in a minute")
 	flags.IntVar(&m.PerDay, "per-day", 0, "how many of this poll's may go in any 24 hours (default Google's or Microsoft's limit at their servers, and otherwise none)")
 }
 

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/quorumglass/quorumglass/internal/cli/command"
-	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 	"github.com/quorumglass/quorumglass/internal/organiser/vault"
 )
 
@@ -27,7 +27,7 @@ func newPassphrase(cmd *cobra.Command) *passphrase {
 }
 
 // keys are those of a console that is to last.
-func (p *passphrase) keys() organiser.Keys {
+func (p *passphrase) keys() store.Keys {
 	ask := func(isNew bool) (string, error) { return p.get("the console", isNew) }
 	return vault.Keeper{Store: vault.System{}, Passphrase: ask, PreferPassphrase: p.text != ""}.Key
 }

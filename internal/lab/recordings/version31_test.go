@@ -168,7 +168,7 @@ func (r resumed) checkRows(desk *organiser.Desk) {
 			r.must(errors.Join(noResult, noArchive))
 		}
 	}
-	if mail, err := desk.Mail(); mail.User != "polls" {
+	if mail, err := desk.Outbox.Mail(); mail.User != "polls" {
 		r.t.Errorf("the mail's settings are %+v, %v", mail, err)
 	}
 }

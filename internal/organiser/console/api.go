@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/outbox"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
@@ -73,7 +74,7 @@ func (c *Console) api() http.Handler {
 		"POST /api/join":      taking(func(r call, to struct{ Address, ID string }) error { return d.Join(r.ctx, to.Address, to.ID) }),
 		"GET /api/balance":    func(r call) (any, error) { return d.Balance(r.Context()) },
 		"GET /api/mail":       showing(c.readMail),
-		"PUT /api/mail":       c.saver.over("mail", c.readMail, taking(func(_ call, m organiser.Mail) error { return d.SetMail(m) })),
+		"PUT /api/mail":       c.saver.over("mail", c.readMail, taking(func(_ call, m outbox.Mail) error { return d.Outbox.SetMail(m) })),
 		"POST /api/restore":   c.restore,
 		"PUT /api/passphrase": taking(func(_ call, text string) error { c.SetPassphrase(text); return nil }),
 		"GET /api/ticket":     c.newTicket,
@@ -99,19 +100,19 @@ func (c *Console) api() http.Handler {
 		"POST /api/polls/{poll}/release":  func(r call) (any, error) { return nil, d.Release(r.ctx, r.poll) },
 		"POST /api/polls/{poll}/cancel":   func(r call) (any, error) { return nil, d.Cancel(r.ctx, r.poll) },
 
-		"PUT /api/polls/{poll}/wording":      c.saver.over("wording", c.readPoll, taking(func(r call, w organiser.Wording) error { return d.SetWording(r.poll, w) })),
-		"POST /api/polls/{poll}/test":        taking(func(r call, to string) error { return d.SendTest(r.ctx, r.poll, to) }),
-		"POST /api/polls/{poll}/reminder":    taking(func(r call, to string) error { return d.SendTestReminder(r.ctx, r.poll, to) }),
-		"POST /api/polls/{poll}/invite":      func(r call) (any, error) { return nil, d.Invite(r.poll) },
-		"PUT /api/polls/{poll}/paused":       taking(func(r call, paused bool) error { return d.Pause(r.poll, paused) }),
+		"PUT /api/polls/{poll}/wording":      c.saver.over("wording", c.readPoll, taking(func(r call, w organiser.Wording) error { return d.Outbox.SetWording(r.poll, w) })),
+		"POST /api/polls/{poll}/test":        taking(func(r call, to string) error { return d.Outbox.SendTest(r.ctx, r.poll, to) }),
+		"POST /api/polls/{poll}/reminder":    taking(func(r call, to string) error { return d.Outbox.SendTestReminder(r.ctx, r.poll, to) }),
+		"POST /api/polls/{poll}/invite":      func(r call) (any, error) { return nil, d.Outbox.Invite(r.poll) },
+		"PUT /api/polls/{poll}/paused":       taking(func(r call, paused bool) error { return d.Outbox.Pause(r.poll, paused) }),
 		"POST /api/polls/{poll}/reminders":   taking(c.remind),
-		"DELETE /api/polls/{poll}/reminders": taking(func(r call, a aboutReminder) error { return d.DropReminder(r.poll, a.DueMs) }),
+		"DELETE /api/polls/{poll}/reminders": taking(func(r call, a aboutReminder) error { return d.Outbox.DropReminder(r.poll, a.DueMs) }),
 
 		"GET /api/polls/{poll}/voters":   c.voters,
 		"POST /api/polls/{poll}/voters":  c.takingVoter(c.addVoter),
 		"POST /api/polls/{poll}/recall":  c.takingVoter(func(r call, v newcomer) error { return d.Recall(r.ctx, r.poll, v.Voter) }),
 		"POST /api/polls/{poll}/untold":  taking(func(r call, a aboutUntold) error { return d.RecallReplacement(r.poll, a.Number, a.Email) }),
-		"POST /api/polls/{poll}/resend":  taking(func(r call, a aboutVoter) error { return d.Resend(r.poll, a.Voter) }),
+		"POST /api/polls/{poll}/resend":  taking(func(r call, a aboutVoter) error { return d.Outbox.Resend(r.poll, a.Voter) }),
 		"POST /api/polls/{poll}/replace": taking(func(r call, a aboutVoter) error { return d.Replace(r.ctx, r.poll, a.Voter, a.Email) }),
 		"GET /api/polls/{poll}/link":     c.link,
 		"GET /api/polls/{poll}/result":   c.result,
@@ -147,13 +148,13 @@ type newReminder struct {
 
 func (c *Console) remind(r call, asked newReminder) error {
 	if asked.DueMs == nil {
-		return c.desk.Remind(r.poll, time.Now())
+		return c.desk.Outbox.Remind(r.poll, time.Now())
 	}
 	due := time.UnixMilli(*asked.DueMs)
-	if err := organiser.CheckReminderTime(due, time.Now()); err != nil {
+	if err := outbox.CheckReminderTime(due, time.Now()); err != nil {
 		return err
 	}
-	return c.desk.Remind(r.poll, due)
+	return c.desk.Outbox.Remind(r.poll, due)
 }
 
 func (c *Console) newTicket(r call) (any, error) {

@@ -23,7 +23,7 @@ func (a *authoriser) replace(await func(context.Context) error) {
 }
 
 func (c *Console) authoriseMail(call) (any, error) {
-	page, await, err := c.desk.AuthoriseMail()
+	page, await, err := c.desk.Outbox.AuthoriseMail()
 	if err == nil {
 		c.authoriser.replace(await)
 	}

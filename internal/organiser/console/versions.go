@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/outbox"
 )
 
 // A page saves a form whole, so one that was loaded earlier would undo what another tab has saved since.
@@ -34,10 +35,10 @@ func (c *Console) readPoll(r call) (any, versions, error) {
 }
 
 func (c *Console) readMail(call) (any, versions, error) {
-	m, err := c.desk.Mail()
+	m, err := c.desk.Outbox.Mail()
 	v := versions{"mail": versionOf([]any{m.Server, m.PerMinute, m.PerDay})} // the rest is not the page's to change
 	return struct {
-		organiser.Mail
+		outbox.Mail
 		Versions versions `json:"versions"`
 	}{m, v}, v, err
 }

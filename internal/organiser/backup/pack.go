@@ -1,25 +1,26 @@
-package organiser
+package backup
 
 import (
 	"archive/tar"
-	"encoding/binary"
 	"io"
 	"os"
 	"path/filepath"
+
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
 
 // After the retention an archive is the only copy of its ballots. So in a backup the store is followed
 // by a tar file of the archives. One that an earlier version made ends with the store.
 
-// packArchives takes every file of the folder, whether or not a poll names it, and any that a poll has elsewhere.
+// pack takes every file of the folder, whether or not a poll names it, and any that a poll has elsewhere.
 // It writes nothing if there is none.
-func (d *Desk) packArchives(w io.Writer, polls []*Poll) error {
-	paths, err := d.listArchives()
+func (a *Archives) pack(w io.Writer, polls []*store.Poll) error {
+	paths, err := a.List()
 	if err != nil {
 		return err
 	}
 	for _, p := range polls {
-		if d.isElsewhere(p.Archive.Path) {
+		if a.isElsewhere(p.Archive.Path) {
 			paths = append(paths, p.Archive.Path)
 		}
 	}
@@ -49,19 +50,8 @@ func packArchive(packed *tar.Writer, path string) error {
 	return err
 }
 
-// copyStore copies one SQLite file and no more. Its header has the size and the number of its pages.
-func copyStore(w io.Writer, r io.Reader) error {
-	var header [100]byte
-	if _, err := io.ReadFull(io.TeeReader(r, w), header[:]); err != nil {
-		return err
-	}
-	size := int64(binary.BigEndian.Uint16(header[16:])) * int64(binary.BigEndian.Uint32(header[28:]))
-	_, err := io.CopyN(w, r, size-int64(len(header)))
-	return err
-}
-
-// unpackArchives returns the files that it has added, even if it fails.
-func (d *Desk) unpackArchives(r io.Reader) (added []string, err error) {
+// unpack returns the files that it has added, even if it fails.
+func (a *Archives) unpack(r io.Reader) (added []string, err error) {
 	for packed := tar.NewReader(r); ; {
 		header, err := packed.Next()
 		if err == io.EOF {
@@ -70,7 +60,7 @@ func (d *Desk) unpackArchives(r io.Reader) (added []string, err error) {
 		if err != nil {
 			return added, err
 		}
-		path, isNew, err := d.addArchive(header.Name, packed)
+		path, isNew, err := a.add(header.Name, packed)
 		if isNew {
 			added = append(added, path)
 		}

@@ -1,4 +1,4 @@
-package organiser
+package outbox
 
 import (
 	"context"
@@ -20,13 +20,13 @@ type dialer struct {
 	origin string
 }
 
-func (l *dialer) dial(ctx context.Context, d *Desk, server post.Server) (*post.Connection, error) {
+func (l *dialer) dial(ctx context.Context, o *Outbox, server post.Server) (*post.Connection, error) {
 	if server.OAuth.Provider == "" {
 		return server.Dial(ctx)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	settings, err := d.mail(d.db)
+	settings, err := o.mail(o.db.Tables)
 	if err != nil {
 		return nil, err
 	}
@@ -37,7 +37,7 @@ func (l *dialer) dial(ctx context.Context, d *Desk, server post.Server) (*post.C
 		l.server, l.origin, l.token = server, settings.RefreshToken, &oauth2.Token{RefreshToken: settings.RefreshToken}
 	}
 	if l.token.Valid() {
-		connection, err := l.saveAndDial(ctx, d)
+		connection, err := l.saveAndDial(ctx, o)
 		// A token can lapse before its time. Only the refusal of a new one needs a person.
 		if failure, ok := errors.AsType[*post.Error](err); !ok || failure.Blame != post.Settings {
 			return connection, err
@@ -49,12 +49,12 @@ func (l *dialer) dial(ctx context.Context, d *Desk, server post.Server) (*post.C
 		return nil, err
 	}
 	l.token = renewed
-	return l.saveAndDial(ctx, d)
+	return l.saveAndDial(ctx, o)
 }
 
-func (l *dialer) saveAndDial(ctx context.Context, d *Desk) (*post.Connection, error) {
-	if d.config.Mail == nil && l.token.RefreshToken != l.origin {
-		err := d.changeMail(l.server, func(m *Mail) {
+func (l *dialer) saveAndDial(ctx context.Context, o *Outbox) (*post.Connection, error) {
+	if o.config.Lent == nil && l.token.RefreshToken != l.origin {
+		err := o.changeMail(l.server, func(m *Mail) {
 			if m.RefreshToken == l.origin { // or else somebody has just signed in anew
 				m.RefreshToken = l.token.RefreshToken
 			}
@@ -71,8 +71,8 @@ func (l *dialer) saveAndDial(ctx context.Context, d *Desk) (*post.Connection, er
 
 // AuthoriseMail returns the page at which the organiser lets the desk send their mail.
 // Await must be called. It returns once they have, and the refresh token is stored.
-func (d *Desk) AuthoriseMail() (page string, await func(context.Context) error, err error) {
-	settings, err := d.mail(d.db)
+func (o *Outbox) AuthoriseMail() (page string, await func(context.Context) error, err error) {
+	settings, err := o.mail(o.db.Tables)
 	if err != nil {
 		return "", nil, err
 	}
@@ -81,7 +81,7 @@ func (d *Desk) AuthoriseMail() (page string, await func(context.Context) error, 
 		return "", nil, err
 	}
 	keep := func(token string) error {
-		return d.changeMail(settings.Server, func(m *Mail) { m.RefreshToken = token })
+		return o.changeMail(settings.Server, func(m *Mail) { m.RefreshToken = token })
 	}
 	return consent.URL, func(ctx context.Context) error { return consent.Await(ctx, keep) }, nil
 }

@@ -1,4 +1,4 @@
-package organiser
+package store
 
 import (
 	"context"
@@ -11,18 +11,19 @@ import (
 // runLength is how many neighbours in the list are counted together, and so are counted again when one of them changes.
 const runLength = 128
 
-// A voterCount is of some who have the same groups, and the same state of their latest message.
-type voterCount struct {
-	group, state string
-	size, unsent int
-	isWeighted   bool
-	progress     Progress
+// A VoterCount is of some who have the same groups, and the same state of their latest message.
+type VoterCount struct {
+	Group, State string
+	// Unsent counts those whose latest message was still waiting when the poll closed.
+	Size, Unsent int
+	IsWeighted   bool
+	Progress     Progress
 }
 
 // voterCounts spares a status from reading a large roll whole. It is only in memory: temporary triggers drop the
 // counts of each run that a write touches. It is used only by whoever holds the store's one connection.
 type voterCounts struct {
-	runs map[int64]map[pollOnRoll][]voterCount
+	runs map[int64]map[pollOnRoll][]VoterCount
 	// dataVersion is SQLite's, which moves when another process writes.
 	dataVersion int64
 	// isWatching says that the connection has the triggers.
@@ -63,7 +64,7 @@ func (c *voterCounts) dropUnwatched(ctx context.Context, conn *sql.Conn) error {
 		return err
 	}
 	if !c.isWatching || seen != c.dataVersion {
-		c.runs = map[int64]map[pollOnRoll][]voterCount{}
+		c.runs = map[int64]map[pollOnRoll][]VoterCount{}
 	}
 	if !c.isWatching {
 		_, err := conn.ExecContext(ctx, countTriggers)
@@ -86,14 +87,15 @@ const countRun = `
 		WHERE v.poll = ?1 AND v.id >= ?2 AND v.id < ?3 GROUP BY v.id)
 	LEFT JOIN messages ON id = latest GROUP BY 1, 2`
 
-func (c *voterCount) fields() []any {
-	p := &c.progress
-	return []any{&c.group, &c.state, &c.size, &c.unsent, &c.isWeighted, &p.Reached, &p.Invited, &p.ToInvite, &p.Inviting, &p.NotNeeded, &p.Reminding}
+func (c *VoterCount) fields() []any {
+	p := &c.Progress
+	return []any{&c.Group, &c.State, &c.Size, &c.Unsent, &c.IsWeighted, &p.Reached, &p.Invited, &p.ToInvite, &p.Inviting, &p.NotNeeded, &p.Reminding}
 }
 
-func (c *voterCounts) of(db *sql.DB, p *Poll) (all []voterCount, err error) {
-	ctx := context.Background()
-	conn, err := db.Conn(ctx)
+// CountVoters counts a poll's present members. Those who are alike may be in several counts.
+func (s *Store) CountVoters(p *Poll) (all []VoterCount, err error) {
+	c, ctx := &s.counts, context.Background()
+	conn, err := s.db.Conn(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -112,18 +114,42 @@ func (c *voterCounts) of(db *sql.DB, p *Poll) (all []voterCount, err error) {
 	defer query.Close()
 	for run, key := int64(0), (pollOnRoll{p.ID, p.rollID}); run*runLength <= last; run++ {
 		if c.runs[run] == nil {
-			c.runs[run] = map[pollOnRoll][]voterCount{}
+			c.runs[run] = map[pollOnRoll][]VoterCount{}
 		}
 		if c.runs[run][key] == nil {
-			rows, err := query.Query(p.ID, run*runLength, (run+1)*runLength, closedFirst, invitation, reminder)
+			rows, err := query.Query(p.ID, run*runLength, (run+1)*runLength, closedFirst, KindInvitation, KindReminder)
 			if err != nil {
 				return nil, err
 			}
-			if c.runs[run][key], err = collect(rows, (*voterCount).fields); err != nil {
+			if c.runs[run][key], err = collect(rows, (*VoterCount).fields); err != nil {
 				return nil, err
 			}
 		}
 		all = append(all, c.runs[run][key]...)
 	}
 	return all, nil
+}
+
+// Progress says how far a poll's mail has come. It counts voters who have an address, and only messages with their present link.
+type Progress struct {
+	// Reached have been sent a message of any kind.
+	Reached int `json:"reached"`
+	// Invited have been sent an invitation. Of the rest who have not voted, ToInvite have none queued, and Inviting have one waiting.
+	Invited  int `json:"invited"`
+	ToInvite int `json:"to_invite"`
+	Inviting int `json:"inviting"`
+	// NotNeeded voted before any invitation went.
+	NotNeeded int `json:"not_needed"`
+	// Reminding have not voted, and have a reminder waiting.
+	Reminding int `json:"reminding"`
+}
+
+// Add sums two.
+func (p *Progress) Add(more Progress) {
+	p.Reached += more.Reached
+	p.Invited += more.Invited
+	p.ToInvite += more.ToInvite
+	p.Inviting += more.Inviting
+	p.NotNeeded += more.NotNeeded
+	p.Reminding += more.Reminding
 }

@@ -1,4 +1,4 @@
-package organiser
+package store
 
 import (
 	"maps"
@@ -17,8 +17,8 @@ func succeeds[T any](value T, err error) T {
 }
 
 // newCountedStore has the polls a and b on one roll, whose voters' numbers are not their ids.
-func newCountedStore(t *testing.T) *store {
-	s := succeeds(openStore(filepath.Join(t.TempDir(), "store"), nil))
+func newCountedStore(t *testing.T) *Store {
+	s := succeeds(Open(filepath.Join(t.TempDir(), "store"), nil))
 	t.Cleanup(func() { s.db.Close() })
 	succeeds(s.db.Exec(`PRAGMA synchronous = OFF; INSERT INTO rolls VALUES (1, '{}', NULL); INSERT INTO polls VALUES ('a', 1, '{}'), ('b', 1, '{}')`))
 	succeeds(s.db.Exec(`WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < ?1)
@@ -26,12 +26,12 @@ func newCountedStore(t *testing.T) *store {
 	return s
 }
 
-func countsIn(s *store, poll string) []voterCount {
-	return succeeds(s.counts.of(s.db, &Poll{Public: Public{ID: poll}, Roll: Roll{rollID: 1}}))
+func countsIn(s *Store, poll string) []VoterCount {
+	return succeeds(s.CountVoters(&Poll{Public: Public{ID: poll}, Roll: Roll{rollID: 1}}))
 }
 
 // countOneByOne shares no query with voterCounts.
-func countOneByOne(s *store, poll string) (all []voterCount) {
+func countOneByOne(s *Store, poll string) (all []VoterCount) {
 	type message struct {
 		voter, serial       int
 		kind, state, detail string
@@ -46,47 +46,47 @@ func countOneByOne(s *store, poll string) (all []voterCount) {
 	one := map[bool]int{true: 1}
 	for _, v := range succeeds(list(s.db, func(v *voter) []any { return []any{&v.id, &v.serial, &v.weight, &v.email, &v.group, &v.voted} },
 		"SELECT id, serial, weight, email, grouping, voted FROM voters WHERE poll = ?", poll)) {
-		c, has := voterCount{group: v.group, state: "none", size: 1, isWeighted: v.weight != 1}, map[string]bool{}
+		c, has := VoterCount{Group: v.group, State: "none", Size: 1, IsWeighted: v.weight != 1}, map[string]bool{}
 		for _, m := range messages {
 			if m.voter == v.id && m.serial == v.serial {
-				c.state, c.unsent = m.state, one[m.detail == closedFirst]
+				c.State, c.Unsent = m.state, one[m.detail == closedFirst]
 				has[m.kind], has[m.state], has[m.kind+m.state] = true, true, true
 			}
 		}
-		invited := has[invitation+"sent"]
-		c.progress = Progress{
-			Reached: one[has["sent"]], Invited: one[invited], ToInvite: one[!v.voted && !has[invitation]], NotNeeded: one[v.voted && !invited],
-			Inviting: one[!v.voted && !invited && has[invitation+"waiting"]], Reminding: one[!v.voted && has[reminder+"waiting"]],
+		invited := has[KindInvitation+"sent"]
+		c.Progress = Progress{
+			Reached: one[has["sent"]], Invited: one[invited], ToInvite: one[!v.voted && !has[KindInvitation]], NotNeeded: one[v.voted && !invited],
+			Inviting: one[!v.voted && !invited && has[KindInvitation+"waiting"]], Reminding: one[!v.voted && has[KindReminder+"waiting"]],
 		}
 		if v.email == "" {
-			c.state, c.progress = "no-address", Progress{}
+			c.State, c.Progress = "no-address", Progress{}
 		}
 		all = append(all, c)
 	}
 	return all
 }
 
-func mergeCounts(counts []voterCount) map[[2]string]voterCount {
-	sums := map[[2]string]voterCount{}
+func mergeCounts(counts []VoterCount) map[[2]string]VoterCount {
+	sums := map[[2]string]VoterCount{}
 	for _, c := range counts {
-		sum := sums[[2]string{c.group, c.state}]
-		sum.size, sum.unsent, sum.isWeighted = sum.size+c.size, sum.unsent+c.unsent, sum.isWeighted || c.isWeighted
-		sum.progress.add(c.progress)
-		sums[[2]string{c.group, c.state}] = sum
+		sum := sums[[2]string{c.Group, c.State}]
+		sum.Size, sum.Unsent, sum.IsWeighted = sum.Size+c.Size, sum.Unsent+c.Unsent, sum.IsWeighted || c.IsWeighted
+		sum.Progress.Add(c.Progress)
+		sums[[2]string{c.Group, c.State}] = sum
 	}
 	return sums
 }
 
 func TestKeptCountsFollowEveryWrite(t *testing.T) {
 	s := newCountedStore(t)
-	another := succeeds(openStore(s.path, nil))
+	another := succeeds(Open(s.path, nil))
 	defer another.db.Close()
 	const some = "serial % 199 = ?1"
 	queue := func(kind string) string {
 		return "INSERT INTO messages (poll, voter, serial, kind) SELECT poll, id, serial, '" + kind + "' FROM voters WHERE poll = 'a' AND " + some
 	}
 	writes := []string{
-		queue(invitation), queue(reminder),
+		queue(KindInvitation), queue(KindReminder),
 		"UPDATE messages SET state = 'sent' WHERE id % 2 AND " + some,
 		"UPDATE messages SET state = 'failed', detail = '" + closedFirst + "' WHERE " + some,
 		"DELETE FROM messages WHERE " + some,
@@ -120,12 +120,12 @@ func TestAStatusCountsAgainOnlyTheVotersNearAChange(t *testing.T) {
 	s, key := newCountedStore(t), pollOnRoll{"a", 1}
 	countsIn(s, "a")
 	for _, run := range s.counts.runs {
-		run[key][0].state = "kept"
+		run[key][0].State = "kept"
 	}
 	succeeds(s.db.Exec("INSERT INTO turnout VALUES ('a', 1); UPDATE polls SET record = '{ }'"))
 	kept := 0
 	for _, c := range countsIn(s, "a") {
-		if c.state == "kept" {
+		if c.State == "kept" {
 			kept++
 		}
 	}

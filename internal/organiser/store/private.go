@@ -1,4 +1,4 @@
-package organiser
+package store
 
 import (
 	"database/sql"
@@ -14,9 +14,10 @@ import (
 	"github.com/ncruces/go-sqlite3/vfs"
 )
 
-const privateVFS = "quorumglass-private"
+// VFS is the name of SQLite's way to the store's files. Tests wrap it, to stop at each write.
+const VFS = "quorumglass-private"
 
-func init() { vfs.Register(privateVFS, privateFiles{vfs.Find("os").(vfs.VFSFilename)}) }
+func init() { vfs.Register(VFS, privateFiles{vfs.Find("os").(vfs.VFSFilename)}) }
 
 // privateFiles makes each of SQLite's files before SQLite does, which would let others read it.
 // Changing the mode afterwards is too late: whoever has opened a file can go on reading it.
@@ -44,7 +45,7 @@ func openPrivate(path string, setUp func(*sqlite3.Conn) error) (*sql.DB, error) 
 		return nil, err
 	}
 	// A transaction that began by reading could not wait for another process's write.
-	name := "file:" + url.PathEscape(filepath.ToSlash(path)) + "?_txlock=immediate&vfs=" + privateVFS
+	name := "file:" + url.PathEscape(filepath.ToSlash(path)) + "?_txlock=immediate&vfs=" + VFS
 	db, err := driver.Open(name, setUp)
 	if err != nil {
 		return nil, err

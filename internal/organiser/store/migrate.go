@@ -1,21 +1,13 @@
-package organiser
+package store
 
 import (
-	"cmp"
-	"context"
-	"crypto/ed25519"
 	"database/sql"
 	"encoding/json"
 	"errors"
-	"os"
-	"path/filepath"
-	"regexp"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
@@ -63,7 +55,7 @@ func migrateFormat1(tx *sql.Tx) error {
 	if err := createTables(tx); err != nil {
 		return err
 	}
-	records, err := list(tx, func(record *[]byte) []any { return []any{record} }, "SELECT record FROM old_polls ORDER BY rowid")
+	records, err := column[[]byte](tx, "SELECT record FROM old_polls ORDER BY rowid")
 	if err != nil {
 		return err
 	}
@@ -91,18 +83,18 @@ type oldPoll struct {
 }
 
 func migratePoll(tx *sql.Tx, record []byte) error {
-	p, old := &Poll{job: new(api.Job)}, new(oldPoll)
+	p, old := &Poll{Job: new(api.Job)}, new(oldPoll)
 	if err := errors.Join(json.Unmarshal(record, p), json.Unmarshal(record, &p.Roll), json.Unmarshal(record, old)); err != nil {
 		return err
 	}
 	p.Registrar = old.Registrar
-	if err := errors.Join(proto.Unmarshal(p.Record, p.job), putPoll(tx, p)); err != nil {
+	if err := errors.Join(proto.Unmarshal(p.Record, p.Job), Polls{tx}.Put(p)); err != nil {
 		return err
 	}
 	// Format 1 did not count a voter's replacements, so one who has had any is of generation 1.
 	// Nobody has, in a poll whose record was never read.
 	_, err := tx.Exec(`INSERT INTO members SELECT ?, id, serial, ? AND serial != id AND serial >= ?, name, email, weight, grouping, 0
-		FROM old_voters WHERE poll = ?`, p.rollID, p.job.Spec() != nil, p.job.Spec().GetRollSize(), p.ID)
+		FROM old_voters WHERE poll = ?`, p.rollID, p.Job.Spec() != nil, p.Job.Spec().GetRollSize(), p.ID)
 	if err != nil {
 		return err
 	}
@@ -110,74 +102,12 @@ func migratePoll(tx *sql.Tx, record []byte) error {
 		p.Issuing = &rollchange.Issuing{First: a.Serial, Voters: roll.Roll{a.Voter}, Grows: &a.Claim}
 	}
 	if r := old.Replacing; r != nil {
-		moved, err := getVoter(tx, p.ID, r.Voter)
+		moved, err := Voters{tx}.Get(p.ID, r.Voter)
 		if err != nil {
 			return err
 		}
 		moved.Email = r.Email
 		p.Issuing = &rollchange.Issuing{First: r.To, Voters: roll.Roll{moved.Voter}, Replaces: &r.From}
 	}
-	return putPoll(tx, p)
-}
-
-// sealOldCopies sees to the other files in the store's folder in which an earlier version left plain secrets or results:
-// what it saved before a restore, and the scratch files of a backup or a restore that was killed.
-func (s *store) sealOldCopies() error {
-	if s.key == nil {
-		return nil
-	}
-	dir := filepath.Dir(s.path)
-	entries, err := os.ReadDir(dir)
-	for _, entry := range entries {
-		path := filepath.Join(dir, entry.Name())
-		switch {
-		case scratchName.MatchString(entry.Name()):
-			err = errors.Join(err, os.Remove(path))
-		case savedName.MatchString(entry.Name()):
-			// One that cannot be opened may be all that is left of a poll. It stays, and is tried again at the next start.
-			if saved, err := openStore(path, s.ownKey); err == nil {
-				saved.db.Close()
-			}
-		}
-	}
-	return err
-}
-
-// These match only what os.CreateTemp made, and so no file of the organiser's own.
-var (
-	scratchName = regexp.MustCompile(`^(backup|restore)-\d+\.tmp(-journal)?$`)
-	savedName   = regexp.MustCompile(`^before-restore-\d{4}-\d\d-\d\d-\d+\.sqlite$`)
-)
-
-// findLaunchOfVersion2 looks for a draft's poll under the registrar that version 2 gave it, which differs if groups are
-// now spelt otherwise. If there is one, the proposal takes its registrar and its voters.
-func (d *Desk) findLaunchOfVersion2(ctx context.Context, c *client.Client, p *Poll, account ed25519.PrivateKey, proposed *proposal) (uint64, error) {
-	written := *p
-	written.Reading.GroupsAsWritten, written.Reading.Regroup = true, nil
-	in, err := readRoll(d.db, &written)
-	if err != nil || in == nil {
-		return 0, err
-	}
-	first := map[string]string{} // version 2 joined only capitals, in the first spelling
-	for i, v := range in.roll {
-		key := strings.ToLower(v.Group)
-		first[key] = cmp.Or(first[key], v.Group)
-		in.roll[i].Group = first[key]
-		if name, moved := p.Reading.Regroup[first[key]]; moved && p.Reading.Layout.Group > 0 {
-			in.roll[i].Group = name
-		}
-	}
-	return d.findLaunchFor(ctx, c, p, account, proposed, in.roll)
-}
-
-func (d *Desk) findLaunchFor(ctx context.Context, c *client.Client, p *Poll, account ed25519.PrivateKey, proposed *proposal, voters roll.Roll) (uint64, error) {
-	registrar := deriveRegistrar(account, p.ID, voters)
-	if registrar.Equal(proposed.registrar) {
-		return 0, nil
-	}
-	number, err := d.findEarlierLaunch(ctx, c, p, account, registrar)
-	if number != 0 {
-		proposed.registrar, proposed.voters = registrar, voters
-	}
-	return number, err
+	return Polls{tx}.Put(p)
 }

@@ -1,4 +1,4 @@
-package organiser
+package outbox
 
 import (
 	"strings"
@@ -20,7 +20,7 @@ func TestARollCannotAddMarkup(t *testing.T) {
 
 func TestADateInMailHasItsOffset(t *testing.T) {
 	shanghai := time.Date(2027, time.March, 1, 4, 27, 0, 0, time.FixedZone("CST", 8*3600))
-	if got := shanghai.Format(dateFormat); got != "Monday 1 March 2027 at 04:27 (UTC+08:00)" {
+	if got := shanghai.Format(DateFormat); got != "Monday 1 March 2027 at 04:27 (UTC+08:00)" {
 		t.Error(got)
 	}
 }

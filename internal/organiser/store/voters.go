@@ -1,0 +1,98 @@
+package store
+
+import "github.com/quorumglass/quorumglass/internal/organiser/problem"
+
+// A Voter belongs to a launched poll.
+type Voter struct {
+	Member
+	Voted bool `json:"voted"`
+	// Revoked says that the desk lacks their present link, and so cannot tell if they have voted. The store does not set it.
+	Revoked bool `json:"revoked,omitempty"`
+	// Unread says that the poll has closed, and the desk lacks some who voted, of whom this may be one. Left says that
+	// they are no longer a member of the standing roll. Nor does it set these.
+	Unread bool `json:"unread,omitempty"`
+	Left   bool `json:"left,omitempty"`
+	// Message is the latest that was meant for their present link.
+	Message Delivery `json:"message,omitzero"`
+}
+
+// HasVoted is "yes", "no" or "unknown".
+func (v Voter) HasVoted() string {
+	switch {
+	case v.Voted:
+		return "yes"
+	case v.Revoked, v.Unread:
+		return "unknown"
+	}
+	return "no"
+}
+
+// A Delivery is what became of a message.
+type Delivery struct {
+	Kind string `json:"kind"`
+	// State is "waiting", "sent" (the mail server took it), "failed", or "dropped" (it was no longer needed).
+	State  string `json:"state"`
+	Detail string `json:"detail,omitempty"`
+	TimeMs int64  `json:"time_ms,omitempty"`
+}
+
+// Voters has each poll's present members, with what is true of them in that poll.
+type Voters struct{ s source }
+
+// ErrNoSuchVoter is also the error for one who has left.
+const ErrNoSuchVoter = problem.Problem("This poll has no such voter.")
+
+// Get finds one by id.
+func (t Voters) Get(poll string, id uint32) (Voter, error) {
+	voters, err := t.where(poll, "AND v.id = ?", id)
+	if err != nil {
+		return Voter{}, err
+	}
+	if len(voters) == 0 {
+		return Voter{}, ErrNoSuchVoter
+	}
+	return voters[0], nil
+}
+
+// All is in the roll's order.
+func (t Voters) All(poll string) ([]Voter, error) { return t.where(poll, "") }
+
+const latestMessage = "SELECT max(id) FROM messages INDEXED BY messages_by_voter WHERE poll = v.poll AND voter = v.id AND serial = v.serial"
+
+func (t Voters) where(poll, condition string, args ...any) ([]Voter, error) {
+	return list(t.s, func(v *Voter) []any {
+		m := &v.Message
+		return []any{&v.ID, &v.Serial, &v.Generation, &v.Name, &v.Email, &v.Weight, &v.Group, &v.Voted, &m.Kind, &m.State, &m.Detail, &m.TimeMs}
+	}, `SELECT v.id, v.serial, generation, name, email, weight, grouping, voted, ifnull(kind, ''), ifnull(state, ''), ifnull(detail, ''), ifnull(time_ms, 0)
+		FROM voters v LEFT JOIN messages m ON m.id = (`+latestMessage+`)
+		WHERE v.poll = ? `+condition+` ORDER BY v.id`, append([]any{poll}, args...)...)
+}
+
+// Turnout has the voter numbers that are known to have voted in each poll.
+type Turnout struct{ s source }
+
+// Add passes over those that it has.
+func (t Turnout) Add(poll string, serials []uint32) error {
+	if len(serials) == 0 {
+		return nil
+	}
+	return exec(t.s, "INSERT OR IGNORE INTO turnout SELECT ?, value FROM json_each(?)", poll, asJSON(serials))
+}
+
+// All is in order.
+func (t Turnout) All(poll string) ([]uint32, error) {
+	return column[uint32](t.s, "SELECT serial FROM turnout WHERE poll = ? ORDER BY serial", poll)
+}
+
+// Count is how many there are.
+func (t Turnout) Count(poll string) (uint32, error) {
+	return one[uint32](t.s, "SELECT count(*) FROM turnout WHERE poll = ?", poll)
+}
+
+// Clear is for a poll whose votes a reset has lost.
+func (t Turnout) Clear(poll string) error {
+	return exec(t.s, "DELETE FROM turnout WHERE poll = ?", poll)
+}
+
+// ErrRevoked is for a voter whom [rollchange.State.LacksLink] is true of.
+const ErrRevoked = problem.Problem("This link has been revoked, and only the copy that replaced it has the new one.")
