@@ -101,8 +101,9 @@ func transferCommand() *cobra.Command {
 		Short: "Pay an account from that of --key",
 		Long: `Pay an account from that of --key.
 
-If the outcome is not known, it exits with 4. After that, or after a crash, run the
-same command again: it settles the first transfer, and does not make a second.`,
+If the outcome is not known, it exits with 4. After that, or after a crash before it
+has printed its result, run the same command again: it settles the first transfer, and
+does not make a second. In a script, give --reference.`,
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/organiser/payment"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 )
 
@@ -19,36 +20,32 @@ func (d *Desk) changeRoll(ctx context.Context, p *Poll, planned *rollchange.Chan
 	if err != nil {
 		return err
 	}
-	if planned.Write != nil {
-		if _, err := c.Settle(ctx, planned.Write); api.ReasonOf(err) != api.Reason_REASON_EXPIRED {
-			return forGood(err)
-		}
-	}
-	change := &api.ChangeRoll{Roll: p.Number, Follows: planned.Follows, Size: planned.Size, ListDigest: planned.Digest, Generations: raised}
-	if planned.Write, err = organising.New(c).SignChange(ctx, payer, d.registrar(p), change); err != nil {
-		return err
-	}
-	if err := save(); err != nil {
-		return err
-	}
-	_, err = c.Settle(ctx, planned.Write)
-	return forGood(err)
-}
-
-// A neverMade is the refusal of an issuing's only write.
-type neverMade struct{ error }
-
-func (e neverMade) Unwrap() error { return e.error }
-
-// forGood is for the errors of settling, whose refusals Q replicas have signed.
-func forGood(err error) error {
-	switch {
-	case api.ReasonOf(err) == api.Reason_REASON_STALE:
+	_, err = payment.Once(ctx, changeNote{planned, save}, c.Settle, func() ([]byte, error) {
+		change := &api.ChangeRoll{Roll: p.Number, Follows: planned.Follows, Size: planned.Size, ListDigest: planned.Digest, Generations: raised}
+		return organising.New(c).SignChange(ctx, payer, d.registrar(p), change)
+	})
+	if api.ReasonOf(err) == api.Reason_REASON_STALE {
 		return rollchange.Error{Obstacle: rollchange.Overtaken}
-	case isFinal(err):
-		return neverMade{err}
 	}
 	return err
+}
+
+// A changeNote keeps a write in the plan that it is for.
+type changeNote struct {
+	planned *rollchange.Change
+	save    func() error
+}
+
+func (n changeNote) Saved() []byte { return n.planned.Write }
+
+func (n changeNote) Save(write []byte) error {
+	n.planned.Write = write
+	return n.save()
+}
+
+// Refused leaves the plan to its caller, who gives it up unless the write only came too late.
+func (n changeNote) Refused(_ context.Context, refusal error) (signAnew bool, err error) {
+	return api.ReasonOf(refusal) == api.Reason_REASON_EXPIRED, nil
 }
 
 // payer pays for the changes that a poll's charge has not.

@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"strings"
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 // findLaunchOfVersion2 looks for a draft's poll under the registrar that version 2 gave it, which differs if groups are
@@ -55,4 +58,34 @@ func (d *Desk) findLaunchOfVersion3(ctx context.Context, c *client.Client, p *Po
 		return 0, err
 	}
 	return d.findLaunchFor(ctx, c, p, account, proposed, in.roll)
+}
+
+// findEarlierLaunch is findPoll for a draft, which may be from a backup and have been launched since. That it
+// was not takes two gateways, unless the desk knows so itself: then one that is down costs only a short wait.
+func (d *Desk) findEarlierLaunch(ctx context.Context, c *client.Client, p *Poll, account, registrar ed25519.PrivateKey) (uint64, error) {
+	_, isNew := d.newDrafts.Load(p.ID)
+	if isNew && p.InMeeting { // a room is not kept waiting for a gateway that is down
+		return 0, nil
+	}
+	wait := patience
+	if isNew {
+		wait = patience / 3
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	number, err := d.findLaunch(ctx, c, p, account, registrar)
+	switch {
+	case isNew && err != nil:
+		return 0, nil
+	case errors.Is(err, client.ErrNoWitness):
+		return 0, Problem("Only one of the network's gateways answers, and it takes two to be sure that this draft was not launched from a backup. " +
+			"Nothing was paid. Try again later; or, if you know that it never was, duplicate it and launch the copy.")
+	}
+	return number, err
+}
+
+// findPoll returns the number of the account's poll that has this registrar, or 0.
+func findPoll(ctx context.Context, c *client.Client, account, registrar ed25519.PrivateKey) (uint64, error) {
+	job, err := organising.New(c).FindRequest(ctx, keyfile.Public(account), keyfile.Public(registrar))
+	return job.GetId(), err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/organiser/payment"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/organiser/store"
@@ -117,7 +118,7 @@ func isHopeless(p *Poll, err error) bool {
 	reason := api.ReasonOf(err)
 	refusedForGood := isFinal(err) && (reason == api.Reason_REASON_ALREADY_VOTED || reason == api.Reason_REASON_TOO_LATE)
 	_, overtaken := errors.AsType[rollchange.Error](err)
-	_, isNeverMade := errors.AsType[neverMade](err)
+	_, isNeverMade := errors.AsType[payment.RefusedError](err)
 	return refusedForGood || isNeverMade || overtaken || p.HasClosed()
 }
 

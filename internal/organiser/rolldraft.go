@@ -70,16 +70,9 @@ func (d *Desk) launchRoll(ctx context.Context, c *client.Client, payer ed25519.P
 	if err != nil {
 		return err
 	}
-	request, err := organising.New(c).SignRoll(ctx, payer, write, nonce)
-	if err != nil {
-		return err
-	}
-	err = d.db.ChangeIn(Draft, p.ID, func(tx *store.Tables, now *Poll) error {
-		now.Plan, now.Reading, now.Request, now.Registrar, now.Notice = p.Plan, p.Reading, request, registrar.Seed(), ""
+	begin := func(tx *store.Tables, now *Poll) error {
+		now.Plan, now.Reading, now.Registrar, now.Notice = p.Plan, p.Reading, registrar.Seed(), ""
 		return enrolFirst(tx, now, registrar, members, write.ListDigest)
-	})
-	if err != nil {
-		return err
 	}
-	return d.settleLaunch(ctx, p.ID)
+	return d.payForLaunch(ctx, p, begin, func() ([]byte, error) { return organising.New(c).SignRoll(ctx, payer, write, nonce) })
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/organiser/payment"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/organiser/store"
 	"github.com/quorumglass/quorumglass/internal/protocol/price"
@@ -130,7 +131,7 @@ func (d *Desk) checkFunds(ctx context.Context, a *rollchange.Amendment) error {
 	cost := price.Generations(settings.Settings, uint32(units), 0)
 	balance, err := c.Balance(ctx, keyfile.Public(payer))
 	if err == nil && balance < cost {
-		return neverMade{api.Refuse(api.Reason_REASON_INSUFFICIENT_FUNDS, "the change costs at least %d and the account holds %d, so nothing was changed", cost, balance)}
+		return payment.RefusedError{Refusal: api.Refuse(api.Reason_REASON_INSUFFICIENT_FUNDS, "the change costs at least %d and the account holds %d, so nothing was changed", cost, balance)}
 	}
 	return err
 }

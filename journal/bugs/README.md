@@ -120,6 +120,7 @@ These have no test yet:
 - [One poll's opening rush shut out others' voters, with no warning](opening-rush-left-no-warning.md)
 - [A crowd that outnumbered the connections stopped receipts](crowd-outnumbers-the-connections.md)
 - [Large cookies shut a voter out](large-cookies.md)
+- [A kill just after a payment's report made the same command pay again](paid-twice-after-the-report.md)
 - [A shared phone voted as another member](shared-phone-voted-as-another.md)
 - [Older browsers, no storage, a slow clock and escaped links kept voters out](odd-browsers-and-links.md)
 - [One mistyped weight had the others' thousands read as decimals](one-typo-divided-the-weights.md)

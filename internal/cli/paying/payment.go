@@ -1,8 +1,7 @@
-// Package paying makes a command pay exactly once, however often it is run.
+// Package paying keeps a command's payment in a file, so that [payment.Once] pays once however often the command is run.
 package paying
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -22,6 +21,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser/payment"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 	"github.com/quorumglass/quorumglass/internal/sys/lockfile"
@@ -242,12 +242,14 @@ func withMadePayment(ctx context.Context, s *command.Session, c *client.Client, 
 	if write, _, _ := c.ReadWrite(saved.Write); !matters(write) {
 		return nil
 	}
-	id, err := c.Settle(ctx, saved.Write)
-	if command.Is[*client.UnsettledError](err) {
+	id, err := payment.Once(ctx, note{saved}, c.Settle, nil)
+	switch {
+	case command.Is[*client.UnsettledError](err):
 		return saved.explainUnsettled(fmt.Errorf("an earlier command's payment comes first, so this one has paid nothing: %w", err))
-	}
-	if err != nil {
-		return saved.Forget()
+	case command.Is[payment.RefusedError](err):
+		return nil
+	case err != nil:
+		return err
 	}
 	return then(ctx, saved, id)
 }
@@ -255,46 +257,52 @@ func withMadePayment(ctx context.Context, s *command.Session, c *client.Client, 
 // Pay settles the saved write. Only if there is none, or the network has refused it for good, does it call sign.
 // It returns the number of the poll that the write made, if any.
 func (p *Payment) Pay(ctx context.Context, s *command.Session, c *client.Client, sign func() ([]byte, error)) (uint64, error) {
-	if p.Resumed {
-		poll, err := p.settle(ctx, s, c)
-		if p.Write != nil {
-			return poll, err
+	settle := func(ctx context.Context, write []byte) (uint64, error) {
+		ctx, cancel := s.Limit(ctx)
+		defer cancel()
+		return c.Settle(ctx, write)
+	}
+	poll, err := payment.Once(ctx, note{p}, settle, func() ([]byte, error) {
+		write, err := sign()
+		if err != nil {
+			return nil, err
 		}
-		p.Resumed = false
+		return write, p.warnOfOthers(s)
+	})
+	if p.Write != nil && command.Is[*client.UnsettledError](err) {
+		return 0, p.explainUnsettled(err)
 	}
-	write, err := sign()
-	if err != nil {
-		return 0, err
+	if err == nil && p.Resumed && !s.JSON {
+		s.Note("An earlier run of this command had begun this, and it is paid only once.")
 	}
+	return poll, err
+}
+
+func (p *Payment) warnOfOthers(s *command.Session) error {
 	others, err := p.others()
-	if err != nil {
-		return 0, err
-	}
 	for _, other := range others {
 		s.Warn("another payment of this account is not settled (%s); running its command again settles it", other)
 	}
-	if err := durable.WriteFile(p.path, write, 0o600); err != nil {
-		os.Remove(p.path) // it was never sent
-		return 0, err
-	}
-	p.Write = write
-	return p.settle(ctx, s, c)
+	return err
 }
 
-// settle forgets a write that is refused for good.
-func (p *Payment) settle(ctx context.Context, s *command.Session, c *client.Client) (uint64, error) {
-	ctx, cancel := s.Limit(ctx)
-	defer cancel()
-	poll, err := c.Settle(ctx, p.Write)
-	switch {
-	case command.Is[*client.UnsettledError](err):
-		return 0, p.explainUnsettled(err)
-	case err != nil:
-		return 0, cmp.Or(p.Forget(), err)
-	case p.Resumed && !s.JSON:
-		s.Note("An earlier run of this command had begun this, and it is paid only once.")
+// A note is a payment's file, as a [payment.Note].
+type note struct{ *Payment }
+
+func (n note) Saved() []byte { return n.Write }
+
+func (n note) Save(write []byte) error {
+	if err := durable.WriteFile(n.path, write, 0o600); err != nil {
+		os.Remove(n.path) // it was never sent
+		return err
 	}
-	return poll, nil
+	n.Write = write
+	return nil
+}
+
+func (n note) Refused(context.Context, error) (signAnew bool, err error) {
+	n.Resumed = false
+	return true, n.Forget()
 }
 
 // explainUnsettled also shows a way out once the write can no longer be made, in case the ledger cannot say so for good.

@@ -63,8 +63,8 @@ outrank them.
 
 If the roll has group columns, results are given for each of their groups too.
 
-If it exits with 4, or is cut short, run the same command again: it finishes the
-work, and does not pay twice.`,
+If it exits with 4, or is cut short before it prints its result, run the same command
+again: it finishes the work, and does not pay twice. In a script, give --reference.`,
 		Example: `  quorumglass poll create --title "Lunch?" --option Soup --option Salad --voters 30 --closes 20m
   quorumglass poll create --title Board --kind stv --seats 2 --option Ada --option Bo --option Cy --voters 30
   quorumglass poll create budget.yaml --roll members.csv

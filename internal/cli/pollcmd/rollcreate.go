@@ -46,8 +46,8 @@ func createRollCommand() *cobra.Command {
 links to a CSV file. "poll create --roll-id" then makes polls that take those links.
 Its groups, and the decimals of its weights, are fixed for good.
 
-If it exits with 4, or is cut short, run the same command again: it finishes the
-work, and does not pay twice.`,
+If it exits with 4, or is cut short before it prints its result, run the same command
+again: it finishes the work, and does not pay twice. In a script, give --reference.`,
 		Example: `  quorumglass roll create members.csv --title "Our Club"`,
 		Args:    cobra.ExactArgs(1),
 	}
