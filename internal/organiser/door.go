@@ -133,8 +133,8 @@ func (d *Door) admit(c *client.Client, visitor Visitor, unvoted *lastNumber) (ad
 		if err != nil {
 			return err
 		}
-		if heard := d.sites.Load(); heard != nil && slices.Equal(heard.stored, p.SiteURLs()) {
-			p.Sites = heard.present
+		if heard := d.sites.Load(); heard != nil && heard.asOf >= p.SitesAsOf {
+			p.Sites = heard.urls
 		}
 		i, err := d.desk.issuerOf(c, p)
 		if err != nil {

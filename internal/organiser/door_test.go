@@ -241,10 +241,7 @@ func TestADoorThatIsCutOffGoesByANewerStore(t *testing.T) {
 	})
 }
 
-func TestBugADoorThatIsCutOffKeepsAGatewayThatCameAndWent(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestADoorThatIsCutOffDropsAGatewayThatCameAndWent(t *testing.T) {
 	inPollAndRoll(t, func(o *office, n *bubble.Network) {
 		with, without := n.Genesis.Settings, n.Genesis.Settings
 		without.Gateways = with.Gateways[1:]

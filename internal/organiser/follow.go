@@ -61,12 +61,19 @@ func (d *Desk) finishWrites(ctx context.Context, id string) error {
 
 // noteRecord keeps the network's record of a poll.
 func (d *Desk) noteRecord(id string, job *api.Job) error {
+	c, err := d.connect()
+	if err != nil {
+		return err
+	}
 	return d.db.Change(id, func(_ *store.Tables, p *Poll) error {
 		if err := d.checkSamePoll(p, job); err != nil {
 			return err
 		}
 		if cmp.Or(cmp.Compare(job.GetStage(), p.Job.GetStage()), cmp.Compare(len(job.GetMoves()), len(p.Job.GetMoves()))) < 0 { // from a gateway that is behind
 			return nil
+		}
+		if p.IsRoll { // whose record has just been made from the settings
+			p.SitesAsOf = c.ListingNumber()
 		}
 		return p.SetJob(job)
 	})

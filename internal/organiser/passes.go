@@ -44,6 +44,9 @@ func (r *Register) Settle(ctx context.Context, limit Limit) (refusal, err error)
 	if r.isStanding() { // which has no such file
 		return refusal, err
 	}
+	if p, unread := r.db.Polls.Get(r.ID); cmp.Or(refusal, err, unread) == nil {
+		r.noteSites(ctx, r.config.Client, p) // for a sign-in site that shares the store; the passes do not need it
+	}
 	return refusal, cmp.Or(err, r.export())
 }
 

@@ -17,14 +17,22 @@ func (d *Desk) noteSites(ctx context.Context, c *client.Client, p *Poll) error {
 		return d.refreshRoll(ctx, c, p)
 	}
 	sites, err := c.Gateways(ctx, p.Number)
-	if err != nil || ctx.Err() != nil || slices.Equal(sites, p.SiteURLs()) {
+	asOf := c.ListingNumber()
+	if err != nil || ctx.Err() != nil || (asOf == p.SitesAsOf && slices.Equal(sites, p.SiteURLs())) {
 		return err
 	}
-	return d.db.Set(p.ID, func(p *Poll) { p.Sites = sites })
+	return d.db.Set(p.ID, func(p *Poll) {
+		if asOf >= p.SitesAsOf {
+			p.Sites, p.SitesAsOf = sites, asOf
+		}
+	})
 }
 
-// heardSites has the network's answer, and what the store had before it. A store that has changed since may know better.
-type heardSites struct{ present, stored []string }
+// heardSites has the network's answer, and the number of its settings then. The store's may be later.
+type heardSites struct {
+	urls []string
+	asOf uint64
+}
 
 // FollowSites keeps a door's links to the present gateways until stop is called. It waits a moment for the first answer.
 func (d *Door) FollowSites(ctx context.Context) (stop func()) {
@@ -50,16 +58,16 @@ func (d *Door) learnSites(ctx context.Context, limit time.Duration) {
 	if err != nil {
 		return
 	}
-	if sites, err := d.desk.presentSites(ctx, p); err == nil && ctx.Err() == nil && len(sites) > 0 {
-		d.sites.Store(&heardSites{present: sites, stored: p.SiteURLs()})
+	c, err := d.desk.connect()
+	if err != nil {
+		return
+	}
+	if sites, err := presentSites(ctx, c, p); err == nil && ctx.Err() == nil && len(sites) > 0 {
+		d.sites.Store(&heardSites{sites, c.ListingNumber()})
 	}
 }
 
-func (d *Desk) presentSites(ctx context.Context, p *Poll) (sites []string, err error) {
-	c, err := d.connect()
-	if err != nil {
-		return nil, err
-	}
+func presentSites(ctx context.Context, c *client.Client, p *Poll) (sites []string, err error) {
 	settings, err := c.Settings(ctx) // without which a poll's gateways would be those that it began with
 	if err != nil {
 		return nil, err

@@ -41,6 +41,10 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Of two changes that waited out an outage, the earlier could replace the later](earlier-change-replaces-the-later.md)
 - [Settings that an open wide poll forbids are reported as unsettled](refused-settings-called-unsettled.md)
 - [A sign-in site that is cut off keeps a dropped gateway](cut-off-sign-in-keeps-a-gateway.md)
+- [One mistyped weight had the others' thousands read as decimals](one-typo-divided-the-weights.md)
+- [A motion whose sides were whole phrases was carried by its noes](motion-carried-by-its-noes.md)
+- [A motion in the right order is refused if its "for" is a denial](right-motion-refused.md)
+- [Commas beside a currency sign are misjudged](commas-beside-a-currency-sign.md)
 - [A summary of members by address is taken for a second roll](summary-sheet-taken-for-a-roll.md)
 - [The console's errors of saving outlive their cause](save-errors-outlive-their-cause.md)
 
@@ -120,6 +124,7 @@ These have no test yet:
 - [One poll's opening rush shut out others' voters, with no warning](opening-rush-left-no-warning.md)
 - [A crowd that outnumbered the connections stopped receipts](crowd-outnumbers-the-connections.md)
 - [Large cookies shut a voter out](large-cookies.md)
+- [A sign-in site that is cut off keeps a dropped gateway](cut-off-sign-in-keeps-a-gateway.md)
 - [A kill just after a payment's report made the same command pay again](paid-twice-after-the-report.md)
 - [A shared phone voted as another member](shared-phone-voted-as-another.md)
 - [Older browsers, no storage, a slow clock and escaped links kept voters out](odd-browsers-and-links.md)

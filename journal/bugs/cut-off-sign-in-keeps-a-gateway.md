@@ -8,6 +8,8 @@
 
 **A second way.** With the gateway added before the poll, and `poll issue` run without `poll invite`, the site kept it too. `poll issue` writes right links, but seems not to store the gateways. That was not traced, and has no test of its own.
 
-**Not mended.** The store would have to note when it learnt its list, so that the later answer wins. No mend was tried, since no time was left for an independent test of one.
+**Fix.** The store and the site each note the number of the keepers' settings from which their list came, and the higher number wins. That deletes the guess from whether the list had changed. A time would also have done, but needs two clocks to agree, and a write at every refresh. The number changes only when the keepers amend something.
 
-**Test.** `TestBugADoorThatIsCutOffKeepsAGatewayThatCameAndWent` in internal/organiser is expected to fail.
+`poll issue` now stores the gateways too, for the second way. That has still no test of its own.
+
+**Test.** `TestADoorThatIsCutOffDropsAGatewayThatCameAndWent` in internal/organiser.

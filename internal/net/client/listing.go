@@ -67,6 +67,13 @@ func (c *Client) NetworkURLs(known Settings) (urls []string) {
 	return urls
 }
 
+// ListingNumber is that of the latest settings that this client has seen proved. Of two lists of gateways, it tells which is the later.
+func (c *Client) ListingNumber() uint64 {
+	c.listing.mu.Lock()
+	defer c.listing.mu.Unlock()
+	return c.listing.number
+}
+
 // Relisted returns a channel that is closed when the client next learns of later settings.
 func (c *Client) Relisted() <-chan struct{} { return c.listing.nextChange() }
 

@@ -37,8 +37,9 @@ type Poll struct {
 	// Record is the latest api.Job, and Batches is how many of its batches the table of turnout reflects.
 	Record  []byte `json:"record,omitempty"`
 	Batches uint32 `json:"batches,omitempty"`
-	// Sites are the URLs of the poll's gateways, as last heard.
-	Sites []string `json:"sites,omitempty"`
+	// Sites are the URLs of the poll's gateways, as last heard. SitesAsOf is the number of the network's settings then.
+	Sites     []string `json:"sites,omitempty"`
+	SitesAsOf uint64   `json:"sites_as_of,omitempty"`
 	// ResetMs is the time of the last reset of the ledger that the poll has been checked against.
 	ResetMs int64 `json:"reset_ms,omitempty"`
 	// NextLeaf is where the poll's rows are to be read from, and Marked is how many voters that table had then.
