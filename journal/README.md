@@ -182,6 +182,7 @@ before this repository and is not in it.
 | [callbacks](callbacks.md) | a signed call at a poll's end, with the ledger as its queue |
 | [a-polls-life](a-polls-life.md) | moving a close once, and a meeting's result within five seconds |
 | [changing-a-roll](changing-a-roll.md) | changes of many writes, a lost register, and who a poll's voters were |
+| [one-core-for-rolls](one-core-for-rolls.md) | one planner for both kinds of roll, one owner of the SQL, and one way to pay |
 | [standing-rolls](standing-rolls.md) | a roll in the organiser's store, stale copies, and ten million members |
 | [a-meetings-pages](a-meetings-pages.md) | how 500 open pages learn of a motion, and which poll a link means |
 | [changing-a-vote](changing-a-vote.md) | the change code, the parent ballot, and why a repeat undoes nothing |

@@ -60,7 +60,7 @@ func (d *Desk) saveArchive(ctx context.Context, c *client.Client, p *Poll, archi
 	best, parts := fetched, fresh.File
 	if earlier != nil {
 		defer earlier.Close()
-		if path == archive.Path && !archive.Stale && archive.Missing == countMissing(earlier.File) && len(partsBeyond(fresh, earlier)) == 0 {
+		if path == archive.Path && !archive.Stale && archive.Missing == countMissing(earlier.File) && len(partsBeyond(fresh, earlier)) == 0 && isSound(earlier) {
 			return nil
 		}
 		if kept := partsBeyond(earlier, fresh); len(kept) > 0 {

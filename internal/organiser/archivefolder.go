@@ -2,6 +2,7 @@ package organiser
 
 import (
 	"archive/zip"
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -15,6 +16,8 @@ import (
 
 // The folder of archives says which there are. A poll's record only hints at its file,
 // since the record may be older than the file, or from another folder.
+
+const archiveDamaged = "The saved file is damaged. It is saved again if the network still has its ballots. Otherwise, restore a backup that has it."
 
 const archiveLost = "The archive that was saved is missing or damaged. Restore a backup that has it, or put the file back and restart."
 
@@ -49,7 +52,7 @@ func (d *Desk) archiveOnDisk(p *Poll) Archive {
 	}
 	switch best := d.bestArchive(p, noted.Path, paths); {
 	case best.Path == noted.Path && best.Missing == noted.Missing:
-		return noted
+		return withCheckedVerdict(noted)
 	case best.Path == "":
 		return Archive{Lost: true, UntilMs: noted.UntilMs, Trouble: archiveLost}
 	default:
@@ -57,6 +60,38 @@ func (d *Desk) archiveOnDisk(p *Poll) Archive {
 		best.Stale = notesIn(p, observing.ShutOut{}) > 0 && !d.isOutlived(p) // it may lack a gateway's late count
 		return best
 	}
+}
+
+// withCheckedVerdict withdraws the verdict of a file that has changed since its audit, which is then made again.
+func withCheckedVerdict(archive Archive) Archive {
+	if archive.Path == "" || archive.Audit == "" {
+		return archive
+	}
+	digest := backup.Digest(archive.Path)
+	if archive.Digest == "" { // the file's own checksums spare an audit of every ballot
+		if file, err := zip.OpenReader(archive.Path); err == nil {
+			defer file.Close()
+			if isSound(file) {
+				archive.Digest = digest
+			}
+		}
+	}
+	if digest == "" || digest != archive.Digest {
+		archive.Audit, archive.Finding = "", ""
+	}
+	return archive
+}
+
+// CheckArchive comes before a poll's archive is handed out. It refuses one that has changed since its audit.
+func (d *Desk) CheckArchive(id string) error {
+	p, err := d.db.Polls.Get(id)
+	if err != nil {
+		return err
+	}
+	if checked := withCheckedVerdict(p.Archive); checked.Audit != p.Archive.Audit {
+		return cmp.Or[error](d.noteArchive(p, checked), Problem("The archive's file has changed since it was audited, and is being checked again. Look at the audit before you use it."))
+	}
+	return nil
 }
 
 // bestArchive returns the noted file, unless that is another poll's, or is damaged, or a sound one has more.

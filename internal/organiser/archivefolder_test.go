@@ -12,7 +12,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 )
 
 func (o *office) folder() string { return filepath.Dir(o.config.Path) }
@@ -146,26 +146,55 @@ func TestAnArchiveThatHasGoneIsNotShownAsPassed(t *testing.T) {
 	})
 }
 
-func TestBugAnArchiveWithAFlippedBitIsShownAsPassed(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+// flipABit damages a part of the poll's archive.
+func (o *office) flipABit() {
+	path := o.poll().Archive.Path
+	data, err := os.ReadFile(path)
+	o.must(err)
+	parts, err := zip.NewReader(bytes.NewReader(data), int64(len(data)))
+	o.must(err)
+	start, err := parts.File[0].DataOffset()
+	o.must(err)
+	data[start+int64(parts.File[0].CompressedSize64/2)] ^= 1
+	o.must(os.WriteFile(path, data, 0o600))
+}
+
+func TestAnArchiveWithAFlippedBitIsNotShownAsPassed(t *testing.T) {
 	pastRetention(t, func(o *office, _ *bubble.Network, _ *bytes.Buffer) {
 		o.stop()
-		path := o.poll().Archive.Path
-		data, err := os.ReadFile(path)
+		passed := o.poll().Archive
+		o.flipABit()
+		for _, digest := range []string{passed.Digest, ""} { // version 3 kept none
+			o.must(o.db.Set(o.id, func(p *Poll) { p.Archive.Audit, p.Archive.Finding, p.Archive.Digest = passed.Audit, "", digest }))
+			o.moveTo(os.Rename)
+			o.run()
+			time.Sleep(time.Minute)
+			o.stop()
+			if got := o.poll().Archive; passed.Audit != audit.OK || got.Audit != audit.Unavailable || got.Finding != archiveDamaged {
+				o.Errorf("it is damaged, and is shown as %+v", got)
+			}
+		}
+	})
+}
+
+func TestADamagedArchiveIsNotHandedOutAndIsSavedAgain(t *testing.T) {
+	bubble.Run(t, bubble.Config{Gateways: 2}, func(t *testing.T, n *bubble.Network) {
+		o := officeIn(t, n)
+		o.Desk.config.Render = func(*observing.Result) (map[string][]byte, error) { return nil, nil }
+		o.open()
+		o.must(o.vote(o.link(0)))
+		time.Sleep(time.Until(o.poll().Closes()))
+		passes := func(s Status) bool { return s.Archive.Audit == audit.OK }
+		o.await(passes)
+		o.must(o.CheckArchive(o.id))
+		o.flipABit()
+		o.refused(o.CheckArchive(o.id), "has changed")
+		time.Sleep(deferral)
+		file, err := zip.OpenReader(o.await(passes).Archive.Path)
 		o.must(err)
-		parts, err := zip.NewReader(bytes.NewReader(data), int64(len(data)))
-		o.must(err)
-		start, err := parts.File[0].DataOffset()
-		o.must(err)
-		data[start+int64(parts.File[0].CompressedSize64/2)] ^= 1
-		o.must(os.WriteFile(path, data, 0o600))
-		o.moveTo(os.Rename)
-		o.run()
-		time.Sleep(time.Minute)
-		if got := o.poll().Archive; got.Audit == audit.OK && got.Trouble == "" {
-			o.Errorf("its %s is damaged, and it is shown as %+v", parts.File[0].Name, got)
+		defer file.Close()
+		if o.must(o.CheckArchive(o.id)); !isSound(file) {
+			t.Error("it is still damaged")
 		}
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/organiser/backup"
 	"github.com/quorumglass/quorumglass/internal/organiser/store"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/seal"
@@ -39,7 +40,8 @@ func (d *Desk) keep(ctx context.Context, p *Poll) {
 	if p.Released && !archive.Released {
 		archive.Released, archive.Stale, archive.TriedMs = true, true, 0
 	}
-	whole := archive.Path != "" && archive.Missing == 0 && !archive.Stale
+	isDamaged := archive.Audit == audit.Unavailable && archive.Finding == archiveDamaged
+	whole := archive.Path != "" && archive.Missing == 0 && !archive.Stale && !isDamaged
 	switch {
 	case archive.Path != "" && archive.Audit == "":
 		auditArchive(ctx, c.Genesis(), key, &archive)
@@ -50,7 +52,7 @@ func (d *Desk) keep(ctx context.Context, p *Poll) {
 		if isFinal(err) {
 			archive.TriedMs = now
 		}
-	case archive.Lost && client.Outlived(c.Genesis(), p.Job): // one that was saved now would have no ballots
+	case (archive.Lost || (isDamaged && !archive.LacksRelease())) && client.Outlived(c.Genesis(), p.Job): // one that was saved now would have no ballots
 		return
 	case whole, now < archive.TriedMs+deferral.Milliseconds():
 		return
@@ -183,12 +185,15 @@ func (d *Desk) Result(id, extension string) ([]byte, error) {
 
 // auditArchive checks the saved file and not the network, so it also shows that the file can be relied on.
 func auditArchive(ctx context.Context, g *client.Genesis, organiser ed25519.PrivateKey, archive *Archive) {
+	archive.Digest = backup.Digest(archive.Path) // first, so that a change during the audit is found later
 	file, err := zip.OpenReader(archive.Path)
-	if err != nil {
-		archive.Audit, archive.Finding = audit.Unavailable, "The file cannot be read."
+	if err == nil {
+		defer file.Close()
+	}
+	if err != nil || !isSound(file) { // which is this disk's fault, and not the network's
+		archive.Audit, archive.Finding = audit.Unavailable, archiveDamaged
 		return
 	}
-	defer file.Close()
 	report, err := audit.Archive(ctx, g, file, audit.Options{Organiser: organiser})
 	if err != nil {
 		archive.Audit, archive.Finding = audit.Unavailable, sentence(err.Error())

@@ -35,6 +35,13 @@ An independent test of it found four faults. `TestAWholeArchiveBeatsAHollowOne` 
 | A restored archive that had its release was said to lack it | That is read from the file |
 | A link that dangled in the folder stopped every backup | It is passed over, like a file that was taken away |
 
-## What is left
+## A flipped bit kept its verdict
 
-A lone file is not read whole at a start, so one with a flipped bit keeps its verdict. An independent test of storage found that. No fix was tried, and `TestBugAnArchiveWithAFlippedBitIsShownAsPassed` is expected to fail.
+A lone file was not read whole at a start, so one with a flipped bit was still shown as passed. An independent test of storage found that.
+
+A verdict now comes with the digest of its file, which is compared at each start and before each download. If it differs, the file is audited again. That costs one reading of each archive at a start.
+The ZIP's own checksums alone would miss a damaged name. They serve once for a verdict of version 3, which has no digest, in place of checking every ballot again.
+
+A file whose checksums fail is called damaged, and not faulty, since that would blame the network. Within the retention it is saved again.
+
+**Tests.** `TestAnArchiveWithAFlippedBitIsNotShownAsPassed` and `TestADamagedArchiveIsNotHandedOutAndIsSavedAgain`.

@@ -83,7 +83,7 @@ func (a *Archives) add(name string, r io.Reader) (path string, isNew bool, err e
 	for n := 1; ; n++ { // one that was named for its contents may have taken a release since
 		if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
 			break
-		} else if err != nil || hasDigest(path, digest) {
+		} else if err != nil || Digest(path) == digest {
 			return path, false, err
 		}
 		path = a.pathOf(fmt.Sprintf("%s%s-%d.zip", RestoredPrefix, digest, n))
@@ -117,14 +117,18 @@ func digestOf(r io.Reader) (string, error) {
 	return fmt.Sprintf("%.16x", digest.Sum(nil)), err
 }
 
-func hasDigest(path, wanted string) bool {
+// Digest returns the first half of a file's SHA-256, in hex. It is empty if the file cannot be read.
+func Digest(path string) string {
 	file, err := os.Open(path)
 	if err != nil {
-		return false
+		return ""
 	}
 	defer file.Close()
 	digest, err := digestOf(file)
-	return err == nil && digest == wanted
+	if err != nil {
+		return ""
+	}
+	return digest
 }
 
 // WriteSynced writes a large file, which the caller may then rename.

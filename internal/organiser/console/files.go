@@ -70,6 +70,9 @@ func (c *Console) archive(w http.ResponseWriter, r *http.Request, poll string) e
 	if status.Resaving {
 		return organiser.Problem("The archive is being saved again, with the release. Try again in a moment.")
 	}
+	if err := c.desk.CheckArchive(poll); err != nil {
+		return err
+	}
 	saveAs(w, fmt.Sprintf("poll-%d.zip", status.Number))
 	http.ServeFile(w, r, status.Archive.Path)
 	return nil

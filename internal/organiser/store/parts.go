@@ -81,6 +81,8 @@ type Archive struct {
 	// Audit is the verdict of a full audit of the file as it now is, and Finding the first thing that was wrong.
 	Audit   audit.Verdict `json:"audit,omitempty"`
 	Finding string        `json:"finding,omitempty"`
+	// Digest is of the file that the verdict is of. Version 3 kept none.
+	Digest string `json:"digest,omitempty"`
 }
 
 // LacksRelease reports whether the file is from before its result's release.
