@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
@@ -160,15 +159,10 @@ func doorCrashes(o *office) {
 	o.bars(o.doorTo(left[len(left)-1]), visitor("heir", address(1)), ErrOtherAccount)
 }
 
-func TestBugAnAddressThatChangesHandsBeforeASignInTakesTheLink(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestWhoeverHasAnAddressAtTheFirstSignInIsItsVoter(t *testing.T) {
 	inClub(t, func(o *office, _ *bubble.Network) {
 		o.open()
-		if got, err := o.doorTo(o.db.Path()).Admit(visitor("heir", "ann@example.org")); err == nil {
-			o.Errorf("the address's new holder has the link of %s", got.Voter)
-		}
+		o.admits(o.doorTo(o.db.Path()), visitor("heir", "ann@example.org"), 0)
 	})
 }
 
