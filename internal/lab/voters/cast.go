@@ -22,20 +22,15 @@ type sender struct {
 	sleep func(until func())
 }
 
-// cast sends one submission until it has a receipt or a lasting refusal.
-func (c *Crowd) cast(ctx context.Context, b *booth, number int, due float64, data []byte) {
+// cast sends one submission until it has a receipt or a lasting refusal. The device is nil if voters share a client.
+func (c *Crowd) cast(ctx context.Context, b *booth, number int, due float64, data []byte, d *device) {
 	submission, digest := b.submissions[number], voting.BallotDigest(data)
 	cast := history.Cast{
 		Poll: b.plan.Index, Number: number, Kind: submission.Kind, Serial: submission.Serial, Turn: submission.Turn, Answer: submission.Answer,
 		Ballot: history.Short(digest[:]), Scheduled: due, Sent: c.Log.Now(), Size: len(data),
 	}
 	via := sender{c.Cast, func(until func()) { until() }}
-	if c.Devices != nil {
-		d, err := c.Devices.new(b.plan.FirstVoter + submission.Serial)
-		if err != nil {
-			c.Log.Troublef("making a voter's client: %v", err)
-			return
-		}
+	if d != nil {
 		defer func() { d.drop() }()
 		// The ballot was made ahead, but a real one could not be until now. If the poll has ended, casting says so.
 		d.Open(ctx, b.poll.Job.GetId())

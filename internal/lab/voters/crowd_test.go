@@ -37,7 +37,7 @@ func TestAVoterWhoCastsAgainShowsTheirTickets(t *testing.T) {
 			return receipt, err
 		}
 		crowd := New(Config{Cast: cast, Log: history.NewLog(io.Discard, history.Run{Start: time.Now()})})
-		crowd.cast(n.Context(), &booth{plan: new(plan.Poll), submissions: make([]plan.Submission, 1)}, 0, 0, ballot.Data)
+		crowd.cast(n.Context(), &booth{plan: new(plan.Poll), submissions: make([]plan.Submission, 1)}, 0, 0, ballot.Data, nil)
 		if casts < 2 || err != nil {
 			t.Errorf("cast %d ended with %v", casts, err)
 		}
