@@ -15,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/report"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
 func runCommand() *cobra.Command {
@@ -120,6 +121,9 @@ with Unix times or seconds from the start. Leave out "to" if it never ended:
 			h, err := history.Load(args...)
 			if err != nil {
 				return err
+			}
+			if h.Run.Edition < genesis.BoxEdition {
+				return errors.New("this is a run of version 2, in which members kept the ballots; judge it with the lab of version 3.1")
 			}
 			return judge(cmd.OutOrStdout(), h, reportPath)
 		},

@@ -2,7 +2,6 @@ package lab
 
 import (
 	"context"
-	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/history"
@@ -30,11 +29,7 @@ func (p *player) listsEarly() bool {
 
 func (p *player) listBallots(ctx context.Context, poll *plan.Poll) {
 	list := &ballotList{history.Counted{Poll: poll.Index}, p.tracker.Job(poll.Index)}
-	read := p.readBatches
-	if list.job.Boxed() {
-		read = p.readRows
-	}
-	if err := read(ctx, list); err != nil {
+	if err := p.readRows(ctx, list); err != nil {
 		p.log.Troublef("listing the ballots of poll %d: %v", poll.Index, err)
 		return
 	}
@@ -61,24 +56,6 @@ func (p *player) readRows(ctx context.Context, list *ballotList) error {
 		}
 		if from = page.GetNext(); from == 0 || err != nil {
 			return err
-		}
-	}
-}
-
-func (p *player) readBatches(ctx context.Context, list *ballotList) error {
-	for {
-		request := &api.ListBatchesRequest{Job: list.job.GetId(), From: uint32(list.Batches), Limit: 256}
-		page, err := askForPage(ctx, list.Poll+list.Batches, p.direct.Present().ListBatches, request)
-		if len(page.GetBatches()) == 0 {
-			return err
-		}
-		for _, batch := range page.GetBatches() {
-			list.Batches++
-			for _, entry := range batch.GetCertificate().GetEntries() {
-				if !slices.Contains(batch.GetSkipped(), entry.GetSerial()) {
-					list.add(entry.GetSerial(), entry.GetBallotDigest(), batch.GetTimeMs())
-				}
-			}
 		}
 	}
 }

@@ -1,14 +1,9 @@
 package check
 
-import (
-	"slices"
+import "github.com/quorumglass/quorumglass/internal/lab/history"
 
-	"github.com/quorumglass/quorumglass/internal/lab/history"
-)
-
-// This file has what differs from edition 3 on, where a shard of boxes takes and
-// keeps a poll's ballots. A box inside a replica is live whenever that is, so only
-// boxes that run apart can change when a poll has a quorum.
+// A shard of boxes takes and keeps a poll's ballots. A box inside a replica is live
+// whenever that is, so only boxes that run apart can change when a poll has a quorum.
 
 // boxesOf returns the boxes of a poll's shard, if they run apart.
 func (j *judge) boxesOf(p *Poll) []string { return j.shards[p.Record.Shard] }
@@ -30,37 +25,13 @@ func (j *judge) wholeFor(p *Poll) spans {
 	return whole
 }
 
-// able returns when the poll could take ballots, given a gateway.
-func (j *judge) able(p *Poll) spans {
-	if j.history.Run.Boxed() {
-		return j.quorumFor(p)
-	}
-	return intersection(j.quorum, j.anyOf(p.Group.Threshold, p.Record.Committee))
-}
-
 // takesBallots reports whether a node has a part in taking the poll's ballots.
 func (j *judge) takesBallots(p *Poll, node history.Node) bool {
 	switch node.Kind {
 	case history.Operator:
-		return !j.history.Run.Boxed() && slices.Contains(p.Record.Committee, node.Name)
+		return false
 	case history.Box:
 		return node.Shard == p.Record.Shard
 	}
 	return true
-}
-
-// A custody is the nodes that keep a poll's ballots, and how many of their disks those must outlive.
-type custody struct {
-	kind     string
-	nodes    []string
-	survives int
-}
-
-// custodyOf names no nodes for boxes inside the replicas, so no loss is excused there:
-// replicas' faults excused none while members kept the ballots.
-func (j *judge) custodyOf(p *Poll) custody {
-	if j.history.Run.Boxed() {
-		return custody{"boxes", j.boxesOf(p), j.plan.Workload.Network.Quorum() - 1}
-	}
-	return custody{"members", p.Record.Committee, survivable(p.Group.Threshold)}
 }

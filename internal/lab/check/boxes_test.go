@@ -1,17 +1,16 @@
 package check
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
 )
 
-// boxed plays an edge in edition 3, with so many shards apart from the replicas.
+// boxed plays an edge with so many shards apart from the replicas.
 func boxed(shards int, change func(*world, float64)) func(*world, float64) {
 	return func(w *world, x float64) {
-		w.edition, w.workload.Network.Shards = workload.BoxEdition, shards
+		w.workload.Network.Shards = shards
 		change(w, x)
 	}
 }
@@ -19,7 +18,7 @@ func boxed(shards int, change func(*world, float64)) func(*world, float64) {
 func (p planted) boxed(shards int) planted {
 	change := p.world
 	p.world = func(w *world) {
-		w.edition, w.workload.Network.Shards = workload.BoxEdition, shards
+		w.workload.Network.Shards = shards
 		if change != nil {
 			change(w)
 		}
@@ -27,13 +26,9 @@ func (p planted) boxed(shards int) planted {
 	return p
 }
 
-func TestEveryOlderLieIsCaughtWithBoxes(t *testing.T) {
+func TestEveryLieIsCaughtWithBoxesApart(t *testing.T) {
 	for _, lie := range wrongHistories {
-		if lie.rule == KeptBallots && strings.Contains(lie.words, "no more than") {
-			lie.words = "boxes' disks"
-		}
-		t.Run(lie.name+", inside", lie.boxed(0).mustBeCaught)
-		t.Run(lie.name+", apart", lie.boxed(2).mustBeCaught)
+		t.Run(lie.name, lie.boxed(2).mustBeCaught)
 	}
 }
 

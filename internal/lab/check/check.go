@@ -25,7 +25,7 @@ const (
 	lostAfter, LostWait = 1.0, 999.0
 	// punctual is how late a timed fault may be delivered.
 	punctual = 1.0
-	// repairWithin is how long members have to make good a lost disk.
+	// repairWithin is how long a box has to make good a lost disk.
 	repairWithin = 30.0
 	// tolerance absorbs the rounding of ledger time to milliseconds.
 	tolerance = 0.002

@@ -172,25 +172,26 @@ var wrongHistories = []planted{
 	{name: "fraud in a poll that need not have been audited", rule: KeptBallots, words: "fraud", history: func(h *history.History) {
 		h.Audits[0].Verdict, h.Spared = history.AuditFraud, []history.Spared{{Polls: []int{0}}}
 	}},
-	{name: "ballots lost with three disks", rule: KeptBallots, words: "no more than 3", world: func(w *world) {
-		w.strike(workload.Wipe, operators(1, 3), 20, 21)
-		w.audit = history.AuditUnavailable
+	{name: "ballots lost with one disk", rule: KeptBallots, words: "no more than 1", world: func(w *world) {
+		w.loseBallots()
+		w.strike(workload.Wipe, boxes[:1], 20, 21)
 	}},
-	{name: "ballots lost with three disks and a pause", rule: KeptBallots, words: "no more than 3", world: func(w *world) {
-		w.strike(workload.Wipe, operators(1, 3), 20, 21)
-		w.strike(workload.Pause, operators(4, 5), 22, 23)
-		w.audit = history.AuditUnavailable
+	{name: "ballots lost with one disk and a pause", rule: KeptBallots, words: "no more than 1", world: func(w *world) {
+		w.loseBallots()
+		w.strike(workload.Wipe, boxes[:1], 20, 21)
+		w.strike(workload.Pause, boxes[1:3], 22, 23)
 	}},
-	{name: "ballots lost for want of repair, with one member paused", rule: KeptBallots, words: "no more than 3", world: func(w *world) {
-		w.strike(workload.Wipe, operators(1, 1), 10, 11)
-		w.strike(workload.Pause, operators(10, 10), 12, 55)
-		w.strike(workload.Wipe, operators(2, 4), 60, 61)
-		w.audit = history.AuditUnavailable
+	{name: "ballots lost for want of repair, with one box paused", rule: KeptBallots, words: "no more than 2", world: func(w *world) {
+		w.loseBallots()
+		w.workload.Network.Signers = 3
+		w.strike(workload.Wipe, boxes[:1], 10, 11)
+		w.strike(workload.Pause, boxes[2:3], 12, 55)
+		w.strike(workload.Wipe, boxes[1:3], 60, 61)
 	}},
-	{name: "ballots lost for want of repair", rule: KeptBallots, words: "no more than 3", world: func(w *world) {
-		w.strike(workload.Wipe, operators(1, 3), 20, 21)
-		w.strike(workload.Wipe, operators(4, 6), 60, 61)
-		w.audit = history.AuditUnavailable
+	{name: "ballots lost for want of repair", rule: KeptBallots, words: "no more than 1", world: func(w *world) {
+		w.loseBallots()
+		w.strike(workload.Wipe, boxes[:1], 20, 21)
+		w.strike(workload.Wipe, boxes[1:2], 60, 61)
 	}},
 
 	{name: "too little traffic", rule: FairRun, words: "too little traffic", world: func(w *world) { w.casts = w.casts[:10] }},
@@ -253,23 +254,24 @@ var rightHistories = []planted{
 		w.workload.Polls[0].MinBallots, w.record.Closed = 21, nil
 		w.fail(tooFewBallots, closes, nil)
 	}},
-	{name: "ballots turned away by a committee without a threshold", world: func(w *world) {
-		w.strike(workload.Pause, operators(1, 5), 30, 40)
+	{name: "ballots turned away by a shard without a quorum", world: func(w *world) {
+		w.workload.Network.Shards = 1
+		w.strike(workload.Pause, boxes[:2], 30, 40)
 		w.turnAway(func(first history.Cast) bool { return first.Sent > 30 })
 		w.warnIfStruck()
 	}},
-	{name: "ballots out of reach with three disks lost and a member dead", world: func(w *world) {
-		w.strike(workload.Kill, operators(10, 10), 10, 500)
-		w.strike(workload.Wipe, operators(1, 3), 20, 21)
-		w.audit = history.AuditUnavailable
+	{name: "ballots out of reach with one disk lost and a box dead", world: func(w *world) {
+		w.loseBallots()
+		w.strike(workload.Kill, boxes[2:3], 10, 500)
+		w.strike(workload.Wipe, boxes[:1], 20, 21)
 	}},
 	{name: "a poll outside the audits' sample", history: func(h *history.History) {
 		h.Audits, h.Spared = nil, []history.Spared{{Polls: []int{0}}}
 	}},
-	{name: "ballots lost with four disks", world: func(w *world) {
-		w.strike(workload.Wipe, operators(1, 3), 20, 21)
-		w.strike(workload.Rollback, operators(4, 4), 25, 26)
-		w.audit = history.AuditUnavailable
+	{name: "ballots lost with two disks", world: func(w *world) {
+		w.loseBallots()
+		w.strike(workload.Wipe, boxes[:1], 20, 21)
+		w.strike(workload.Rollback, boxes[1:2], 25, 26)
 	}},
 }
 

@@ -59,7 +59,7 @@ func (j *judge) outcome(p *Poll) {
 		j.failedIn(p, j.keyGen(p))
 	case len(p.Acknowledged) < p.Group.MinBallots || (len(p.Acknowledged) == 0 && lackedBallots(r)):
 		if r.Failure == committeeUnreachable && r.Sealed != nil {
-			j.namesTheUnreachable(p)
+			j.violateIn(p, Timeliness, "blames its committee, which takes no ballots")
 		}
 		outThroughout := r.Failure == ledgerUnavailable && r.Sealed != nil && *r.Sealed >= p.Deadline()-tolerance && len(r.Absent) == 0 &&
 			!j.ledgerWhole.covers(Span{p.Deadline() - p.grace() - failWithin, p.Deadline()})
@@ -120,24 +120,6 @@ func (j *judge) namesTheAbsent(p *Poll, t task) {
 	})
 	if !slices.Equal(slices.Sorted(slices.Values(silent)), slices.Sorted(slices.Values(p.Record.Absent))) {
 		j.violateIn(p, Timeliness, "names %v as absent, and those that did not answer are %v", p.Record.Absent, silent)
-	}
-}
-
-// namesTheUnreachable demands that a poll which blames its committee names enough members
-// to have stopped it, and only such as were under a fault while it took ballots.
-func (j *judge) namesTheUnreachable(p *Poll) {
-	r := p.Record
-	if j.history.Run.Boxed() {
-		j.violateIn(p, Timeliness, "blames its committee, which takes no ballots")
-	}
-	if distinct(r.Absent) <= p.Group.Committee-p.Group.Threshold {
-		j.violateIn(p, Timeliness, "blames its committee, and names only %v", r.Absent)
-	}
-	sound := slices.DeleteFunc(slices.Clone(r.Absent), func(member string) bool {
-		return slices.Contains(r.Committee, member) && j.struck(member, anyFault).touches(Span{*r.Keyed, *r.Sealed})
-	})
-	if len(sound) > 0 {
-		j.violateIn(p, Timeliness, "names %v as out of reach, with no fault on them", sound)
 	}
 }
 

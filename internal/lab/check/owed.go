@@ -23,7 +23,7 @@ const (
 // owedReceipts checks that every ballot that was owed a receipt got one, and
 // notes how long each voter waited.
 func (j *judge) owedReceipts(p *Poll) {
-	works := intersection(j.able(p), j.someGateway).delayed(warmUp)
+	works := intersection(j.quorumFor(p), j.someGateway).delayed(warmUp)
 	var lost offenders
 	for _, cast := range p.Casts {
 		if cast.Kind != plan.Valid && cast.Kind != plan.Change {

@@ -53,8 +53,8 @@ func (j *judge) sealDue(p *Poll) float64 {
 	for _, cast := range p.Acknowledged {
 		settled = max(settled, cast.Answered)
 	}
-	able := intersection(j.able(p), j.heldOpen().complement())
-	due, last := able.firstStretch(settled, sealWithin), p.sealsBy(j.able(p))
+	able := intersection(j.quorumFor(p), j.heldOpen().complement())
+	due, last := able.firstStretch(settled, sealWithin), p.sealsBy(j.quorumFor(p))
 	inDoubt := Span{p.Closes, due}
 	if p.doubt() > 0 {
 		inDoubt.From -= steadyAfter + p.doubt()
@@ -72,7 +72,7 @@ func (j *judge) sealDue(p *Poll) float64 {
 
 // awaitsGatewaysUntil returns the close, unless every gateway was out then, or only just back.
 func (j *judge) awaitsGatewaysUntil(p *Poll) float64 {
-	able := j.able(p)
+	able := j.quorumFor(p)
 	until := able.after(p.Closes, longestAbsence)
 	if p.doubt() > 0 {
 		until = p.Deadline()

@@ -83,13 +83,10 @@ func TestWhoIsOwedAReceipt(t *testing.T) {
 			w.strike(workload.Kill, replicas, 37, x)
 			w.lose(38)
 		}},
-		{"or t members", 39.95, 40.05, func(w *world, x float64) {
-			w.strike(workload.Cut, operators(6, 10), 37, x)
-			w.lose(38)
-		}},
 		{"or a gateway", 33.95, 34.05, func(w *world, x float64) {
 			w.strike(workload.Pause, gateways, 20, x)
-			w.strike(workload.Cut, operators(6, 10), 39, 45)
+			w.workload.Network.Shards = 1
+			w.strike(workload.Cut, boxes[:2], 39, 45)
 			w.sealAt(45)
 			w.lose(30)
 		}},
@@ -189,10 +186,6 @@ func TestWhenTheSealIsDue(t *testing.T) {
 			w.strike(workload.Pause, replicas, 41, 42)
 			w.tooFewAt(x)
 		}},
-		{"after t members return", 46, 45.9, func(w *world, x float64) {
-			w.strike(workload.Pause, operators(1, 5), 39.999, 42)
-			w.tooFewAt(x)
-		}},
 		{"at the close + G with a gateway that holds for ever", 47, 46.9, func(w *world, x float64) {
 			w.faults = append(w.faults, history.Fault{Do: workload.Slow, Nodes: gateways[2:], Holds: true})
 			w.tooFewAt(x)
@@ -203,7 +196,8 @@ func TestWhenTheSealIsDue(t *testing.T) {
 			w.tooFewAt(x)
 		}},
 		{"at the close + G at the latest", 47, 46.9, func(w *world, x float64) {
-			fiveDead(w)
+			w.workload.Network.Shards = 1
+			w.strike(workload.Kill, boxes[:2], 39.999, 90)
 			w.tooFewAt(x)
 		}},
 	})
@@ -247,26 +241,9 @@ func TestAPollIsCutShortOnlyForAReason(t *testing.T) {
 	}
 	testEdges(t, "cut short, with no fault", []edge{
 		{"a fault before its seal", 45.1, 44.9, cutShort(func(w *world, x float64) { w.strike(workload.Slow, gateways, x, 46) })},
-		{"on a node that serves it", 11, 10, cutShort(func(w *world, x float64) { w.strike(workload.Pause, operators(int(x), int(x)), 39, 41) })},
 		{"a machine with no time to spare", 0.85, 0.95, cutShort(func(w *world, x float64) { w.samples = []history.Sample{{At: 41, Busy: x}} })},
 		{"at the close", 30, 40, cutShort(func(w *world, x float64) { w.samples = []history.Sample{{At: x, Busy: 1}} })},
 	})
-}
-
-func TestWhomAnUnreachableCommitteeNames(t *testing.T) {
-	blame := func(w *world, struck, named int) {
-		w.strike(workload.Kill, operators(1, struck), 30, 50)
-		w.tooFewAt(41)
-		w.record.Failure, w.record.Absent = committeeUnreachable, operators(1, named)
-	}
-	testEdges(t, "as out of reach", []edge{
-		{"only members that were struck", 6, 5, func(w *world, x float64) { blame(w, 5, int(x)) }},
-		{"a fault elsewhere is no reason", 4, 5, func(w *world, x float64) {
-			w.strike(workload.Pause, gateways[:1], 30, 31)
-			blame(w, int(x), 5)
-		}},
-	})
-	testEdges(t, "names only", []edge{{"enough to have stopped it", 4, 5, func(w *world, x float64) { blame(w, 5, int(x)) }}})
 }
 
 func TestTheSealAndItsRefusals(t *testing.T) {

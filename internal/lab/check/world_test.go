@@ -35,7 +35,6 @@ const (
 // starts out faultless. A test changes the world to make a history that hangs
 // together, or changes the history to make one that does not.
 type world struct {
-	edition  int
 	workload *workload.Workload
 	record   history.Record
 	casts    []history.Cast
@@ -142,6 +141,9 @@ func (w *world) warnIfStruck() {
 	w.record.CutShort = w.record.CutShort || len(w.faults) > 1
 }
 
+// loseBallots has the audit miss some, in a shard whose boxes run apart.
+func (w *world) loseBallots() { w.workload.Network.Shards, w.audit = 1, history.AuditUnavailable }
+
 // flood sends so much garbage at a time. Only its number matters, so it is not in the plan.
 func (w *world) flood(ballots int, at float64) {
 	for i := range ballots {
@@ -176,7 +178,6 @@ func (w *world) history() *history.History {
 			h.Run.Nodes = append(h.Run.Nodes, history.Node{Name: name, Kind: kind})
 		}
 	}
-	h.Run.Edition = w.edition
 	for i, name := range boxes[:3*w.workload.Network.Shards] {
 		h.Run.Nodes = append(h.Run.Nodes, history.Node{Name: name, Kind: history.Box, Shard: i / 3})
 	}

@@ -48,14 +48,11 @@ type Run struct {
 	DrawWindow float64 `json:"draw_window"`
 	AwayAfter  float64 `json:"away_after"`
 	Retention  float64 `json:"retention"`
-	// Edition is that of the rules when the network was founded. Older histories have none.
+	// Edition is that of the rules when the network was founded.
 	Edition int `json:"edition,omitempty"`
 	// Keepers has the account of each replica's keeper, where keepers are paid.
 	Keepers []string `json:"keepers,omitempty"`
 }
-
-// Boxed reports whether boxes, and not members, took the run's ballots.
-func (r *Run) Boxed() bool { return r.Edition >= workload.BoxEdition }
 
 // End is the last line of a part that was not cut short.
 type End struct {
@@ -178,7 +175,7 @@ type Try struct {
 	// Gateway is a node's name, or the URL of one that is not the network's.
 	Gateway string `json:"gateway"`
 	// Sent is when it was first sent the ballot or its stub. InLine is when it first
-	// gave a ticket or, before edition 3, said "in line".
+	// gave a ticket.
 	Sent   float64  `json:"sent"`
 	InLine *float64 `json:"in_line,omitempty"`
 	// Refusal is the last one that it gave, whether or not the voter believed it.
@@ -194,7 +191,7 @@ func (c *Cast) Try(gateway string, now float64) *Try {
 	return &c.Tries[i]
 }
 
-// WasInLine reports whether any gateway gave the ballot a ticket, or said that it was in line.
+// WasInLine reports whether any gateway gave the ballot a ticket.
 func (c *Cast) WasInLine() bool {
 	return slices.ContainsFunc(c.Tries, func(try Try) bool { return try.InLine != nil })
 }

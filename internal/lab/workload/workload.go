@@ -51,9 +51,6 @@ type Network struct {
 	Shards int `json:"shards,omitempty"`
 }
 
-// BoxEdition is the first edition of the rules in which boxes, and not members, keep the ballots.
-const BoxEdition = 3
-
 // Majority returns the least number of replicas that can make a quorum.
 func (n Network) Majority() int { return n.Ledgers/2 + 1 }
 
