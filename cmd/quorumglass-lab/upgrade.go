@@ -7,39 +7,49 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 )
 
 func upgradeCommand() *cobra.Command {
 	var r runner
-	var profile, next string
+	var profile, from, next string
 	var spare time.Duration
 	cmd := &cobra.Command{
 		Use:   "upgrade",
-		Short: "Upgrade one node at a time, under load, to a later edition of the rules",
+		Short: "Upgrade one node at a time, under load: from version 3.1, or to a later edition of the rules",
 		Args:  cobra.NoArgs,
 	}
 	r.addFlags(cmd)
 	cmd.Flags().StringVar(&profile, "profile", "standard", "standard or toy")
+	cmd.Flags().StringVar(&from, "from", "", "found the network with this `program` of version 3.1 or later, and upgrade it to that of --bin")
 	cmd.Flags().StringVar(&next, "next", "", "the `binary` with one more edition; by default it is built from the source that this is run in")
+	cmd.MarkFlagsMutuallyExclusive("from", "next")
 	// Lets the trial finish where restarts are slow. Off, because it makes the trial longer, and less strict on
 	// time. Turn it on for a crowded machine. The gain was not measured (journal/changed-tests.md).
 	cmd.Flags().DurationVar(&spare, "spare", 0, "keep polls starting and closing for this much longer, for a machine on which nodes are slow to restart")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		old, err := findProduct(r.Binary)
+		today, err := findProduct(r.Binary)
 		if err != nil {
 			return err
 		}
-		if next == "" {
+		builds := trial.Builds{Old: today, Next: next, Edition: rules.LatestEdition + 1}
+		switch {
+		case from != "":
+			if r.Binary, err = findProduct(from); err != nil {
+				return err
+			}
+			builds = trial.Builds{Old: r.Binary, Next: today, Edition: rules.LatestEdition}
+		case next == "":
 			dir, err := os.MkdirTemp("", "quorumglass-next-")
 			if err != nil {
 				return err
 			}
 			defer os.RemoveAll(dir)
-			if next, err = trial.BuildNextEdition(cmd.Context(), dir); err != nil {
+			if builds.Next, err = trial.BuildNextEdition(cmd.Context(), dir); err != nil {
 				return err
 			}
 		}
-		return r.try(cmd, trial.Upgrade(profile, old, next, max(0, spare.Seconds())))
+		return r.try(cmd, trial.Upgrade(profile, builds, max(0, spare.Seconds())))
 	}
 	return cmd
 }

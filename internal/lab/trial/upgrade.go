@@ -47,10 +47,17 @@ func BuildNextEdition(ctx context.Context, dir string) (binary string, err error
 	return binary, nil
 }
 
-// Upgrade follows the runbook to a build with a later edition, while polls start and
-// close all the time. A gateway and an operator come late. Then it takes one replica back to the old build.
+// Builds are the two ends of an upgrade.
+type Builds struct {
+	Old, Next string
+	// Edition is the latest that Next can run.
+	Edition uint32
+}
+
+// Upgrade follows the runbook from one build to another, while polls start and close all the time. A gateway
+// and an operator come late. If a later edition has then begun, it takes one replica back to the old build.
 // The polls go on for so many seconds more than a quick machine needs.
-func Upgrade(profile, old, next string, spare float64) *Trial {
+func Upgrade(profile string, builds Builds, spare float64) *Trial {
 	const usual = 45
 	lastClose := usual + spare
 	early, late, straddling := Polls(12, 40, 0), Polls(12, 40, 0), Polls(1, int(600*lastClose/usual), lastClose)
@@ -71,11 +78,14 @@ func Upgrade(profile, old, next string, spare float64) *Trial {
 	t.Script.Play = func(ctx context.Context, scene *lab.Scene) error {
 		u.Scene = scene
 		scene.Log.Sleep(ctx, 5)
-		if err := u.roll(ctx, next); err != nil {
+		if err := u.roll(ctx, builds); err != nil {
 			return err
 		}
-		t.Expect(scene.Log.Now() < lastClose, "the edition began while polls were open", "at %.1f s", scene.Log.Now())
-		return u.goBack(ctx, old, next)
+		t.Expect(scene.Log.Now() < lastClose, "the upgrade ended while polls were open", "in edition %d, at %.1f s", builds.Edition, scene.Log.Now())
+		if builds.Edition == scene.Network.Genesis.Edition {
+			return nil
+		}
+		return u.goBack(ctx, builds.Old, builds.Next)
 	}
 	t.Review = func(j *check.Judgement) {
 		complete := len(slices.DeleteFunc(slices.Clone(j.Polls), func(p *check.Poll) bool { return !p.Complete() }))
@@ -95,8 +105,8 @@ func (u *upgrade) admin(node *devnet.Node) string {
 	return fmt.Sprintf("%s%d:%d", u.subnet, node.Index+1, port)
 }
 
-func (u *upgrade) roll(ctx context.Context, next string) error {
-	n := u.Network
+func (u *upgrade) roll(ctx context.Context, builds Builds) error {
+	n, next := u.Network, builds.Next
 	last, first := n.Ledgers[len(n.Ledgers)-1], n.Genesis.Edition
 	for _, node := range slices.Concat(n.Gateways[1:], n.Operators[1:], n.Ledgers) {
 		if node == last {
@@ -116,7 +126,7 @@ func (u *upgrade) roll(ctx context.Context, next string) error {
 		}
 	}
 	for _, replica := range n.Ledgers {
-		err := until(ctx, replica.Name+" follows the next edition", func() (bool, error) { return u.editionAt(ctx, replica) == first+1, nil })
+		err := until(ctx, replica.Name+" follows the latest edition", func() (bool, error) { return u.editionAt(ctx, replica) == builds.Edition, nil })
 		if err != nil {
 			return err
 		}
