@@ -32,7 +32,7 @@ func (j *judge) silentLoss(p *Poll) {
 		switch {
 		case max(cast.Start(), cast.Woke) <= p.Closes-W:
 			lost.add("voters who began in time, kept trying, and were lost with no warning", cast.Serial)
-		case cast.Slept > 0 && cast.Slept > p.Closes-lastMinute+W && cast.WasInLine():
+		case cast.Slept > 0 && cast.WasInLine():
 			lost.add("voters who slept with a ticket, and were lost with no warning", cast.Serial)
 		}
 	}
