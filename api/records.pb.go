@@ -432,9 +432,11 @@ type Job struct {
 	// An archive's record leaves it out, since version 3.1 faults a field that it does not know there.
 	Edition uint32 `protobuf:"varint,300,opt,name=edition,proto3" json:"edition,omitempty"`
 	// From edition 5, until the seal: how many of its rows were refused as OverWeight, up to max_voters.
-	OverWeight    uint32 `protobuf:"varint,301,opt,name=over_weight,json=overWeight,proto3" json:"over_weight,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OverWeight uint32 `protobuf:"varint,301,opt,name=over_weight,json=overWeight,proto3" json:"over_weight,omitempty"`
+	// As its seal's Event has it. An archive's record leaves this out too.
+	GatewaysServed uint32 `protobuf:"varint,302,opt,name=gateways_served,json=gatewaysServed,proto3" json:"gateways_served,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -666,6 +668,13 @@ func (x *Job) GetEdition() uint32 {
 func (x *Job) GetOverWeight() uint32 {
 	if x != nil {
 		return x.OverWeight
+	}
+	return 0
+}
+
+func (x *Job) GetGatewaysServed() uint32 {
+	if x != nil {
+		return x.GatewaysServed
 	}
 	return 0
 }
@@ -3700,9 +3709,11 @@ type Event struct {
 	// dropped history. A Bundled leaf leaves it out.
 	BundlesBefore uint64 `protobuf:"varint,107,opt,name=bundles_before,json=bundlesBefore,proto3" json:"bundles_before,omitempty"`
 	// Beside a Requested: the edition in force, if that is 5 or later. It is here, where version 3.1 passes over it.
-	JobEdition    uint32 `protobuf:"varint,300,opt,name=job_edition,json=jobEdition,proto3" json:"job_edition,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	JobEdition uint32 `protobuf:"varint,300,opt,name=job_edition,json=jobEdition,proto3" json:"job_edition,omitempty"`
+	// Likewise beside a Sealed that has troubles: how many of the network's gateways owed service all along, and have none.
+	GatewaysServed uint32 `protobuf:"varint,303,opt,name=gateways_served,json=gatewaysServed,proto3" json:"gateways_served,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
@@ -4043,6 +4054,13 @@ func (x *Event) GetBundlesBefore() uint64 {
 func (x *Event) GetJobEdition() uint32 {
 	if x != nil {
 		return x.JobEdition
+	}
+	return 0
+}
+
+func (x *Event) GetGatewaysServed() uint32 {
+	if x != nil {
+		return x.GatewaysServed
 	}
 	return 0
 }
@@ -6107,7 +6125,7 @@ var File_quorumglass_v1_records_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1cquorumglass/v1/records.proto\x12\x0equorumglass.v1\x1a\x19quorumglass/v1/eras.proto\x1a\x1aquorumglass/v1/rolls.proto\x1a\x19quorumglass/v1/rows.proto\"\x98\t\n" +
+	"\x1cquorumglass/v1/records.proto\x12\x0equorumglass.v1\x1a\x19quorumglass/v1/eras.proto\x1a\x1aquorumglass/v1/rolls.proto\x1a\x19quorumglass/v1/rows.proto\"\xc2\t\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -6140,7 +6158,8 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\brefusals\x18\xc8\x01 \x01(\rR\brefusals\x12\x19\n" +
 	"\aedition\x18\xac\x02 \x01(\rR\aedition\x12 \n" +
 	"\vover_weight\x18\xad\x02 \x01(\rR\n" +
-	"overWeight\"\xa9\x01\n" +
+	"overWeight\x12(\n" +
+	"\x0fgateways_served\x18\xae\x02 \x01(\rR\x0egatewaysServed\"\xa9\x01\n" +
 	"\x04Roll\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x18\n" +
 	"\arevoked\x18\x02 \x01(\rR\arevoked\x12\x1a\n" +
@@ -6468,7 +6487,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x06refund\x18\x02 \x01(\x04R\x06refund\x1a:\n" +
 	"\x06Payout\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\fR\aaccount\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\x94\x0e\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xbe\x0e\n" +
 	"\x05Event\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x129\n" +
 	"\trequested\x18\x02 \x01(\v2\x19.quorumglass.v1.RequestedH\x00R\trequested\x12-\n" +
@@ -6507,7 +6526,8 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x06signed\x18\x1e \x03(\v2\x16.quorumglass.v1.SignedR\x06signed\x12%\n" +
 	"\x0ebundles_before\x18k \x01(\x04R\rbundlesBefore\x12 \n" +
 	"\vjob_edition\x18\xac\x02 \x01(\rR\n" +
-	"jobEditionB\x06\n" +
+	"jobEdition\x12(\n" +
+	"\x0fgateways_served\x18\xaf\x02 \x01(\rR\x0egatewaysServedB\x06\n" +
 	"\x04kind\"\xda\x02\n" +
 	"\x06Worked\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +

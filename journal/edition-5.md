@@ -89,6 +89,8 @@ All three hold for any poll that is open in edition 5. Neither audit changes: th
    On real nodes with one of two gateways dead, the seal came within a second of the close, where one whose gateway had just died waited 27 s.
 3. **G stops while over half of the listed gateways say that the shard is crowded,** for at most an hour or a quarter of the window, and never for a poll with gateways of its own. No gateway says so yet.
 
+A seal that has troubles also has, beside it in its leaf, the number of listed gateways that had none. With that a warning can say that the others served, which no output does yet.
+
 One entry seals at most 2,000 polls before their last moment, those with the earliest first.
 
 ## Requests

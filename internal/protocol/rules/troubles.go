@@ -48,6 +48,17 @@ func (s *State) unproved(j *openJob) []*api.Trouble {
 	return slices.DeleteFunc(troubles, isNoTrouble)
 }
 
+// servedWell counts the network's gateways that owed a job service all along, and have none of its troubles.
+func (s *State) servedWell(j *openJob, troubles []*api.Trouble) (count uint32) {
+	for _, p := range s.postsOf(j) {
+		isOwn := func(t *api.Trouble) bool { return bytes.Equal(t.Gateway, p.key) }
+		if s.isNetworkGateway(p.key) && p.owedMs == j.serviceOwedMs() && !slices.ContainsFunc(troubles, isOwn) {
+			count++
+		}
+	}
+	return count
+}
+
 func isNoTrouble(t *api.Trouble) bool {
 	return !t.Absent && !t.Unreachable && t.GivenUp == 0 && t.Awaited == 0
 }
