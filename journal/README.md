@@ -47,6 +47,7 @@ before this repository and is not in it.
 | [reset](reset.md) | starting again from one copy, and proving what that loses |
 | [restored-machines](restored-machines.md) | telling a restored replica from a sound one, and counting it with bars and empty disks |
 | [witnesses](witnesses.md) | gateways keep the ledger from opening on old disks, and a replica of 3.0 counts as down |
+| [handover-in-a-lull](handover-in-a-lull.md) | the submitter of a charter waits for closing polls, and the replicas do not |
 | [a-rolls-polls-by-time](a-rolls-polls-by-time.md) | how the replicas say which of a roll's polls were open at a time, with no new index |
 | [memory-across-restarts](memory-across-restarts.md) | a failed attempt to let a replica restart, and a handover go on, while another is down |
 | [blobs](blobs.md) | keeping bulky data out of the log |

@@ -75,3 +75,12 @@ The pool runs shares first, then dealings and anchors, which never take more tha
 processors. A poll needs only t dealings and t shares, so a replica lets in no more than are still missing; the
 rest wait, and are usually refused as `TooLate` unverified. An operator that has sent a bad proof keeps nobody
 waiting, and its attachments are stored only after they are verified.
+
+## Splitting the node
+
+By version 3.1 one type, `node`, had 172 methods that all shared its 46 fields, in a package of 7,071 lines. Two concerns needed little of it.
+
+- **`ceremony`** founds, joins a handover and resets. It used no running replica, but shared file names and helpers with one. A plain move would have had the running replica import the ceremonies, so those became `home.Home`, which both use.
+- **`reads`** answers questions. It has the caches and the latest checkpoint, and knows the replica by four methods. `cost` charges callers for both it and the node.
+
+That leaves 133 methods and 4,912 lines. Watches stay with the node, since a stream reports its load, its gate and its peers' addresses. `net/verify` and `protocol/turnstile` moved below the nodes, so that boxes can use them.

@@ -41,3 +41,16 @@ A loss is still silent if every gateway that saw the write is down for the whole
 Version 3.0 cannot say that it was restored, and heeds no peer's floor. Version 3.1 [counted it as blank in some cases](bugs/undeclared-snapshot.md#what-was-tried-against-version-30), and each left a way to lose data. Now a status without `applied`, which 3.1 always sends, is no answer. So such a replica counts as down, and once upgraded it is an old disk like any other. That deleted four functions and a callback.
 
 To refuse peers that are over one release older was the first idea. But 3.1's handshake has no version, and a blank replica does not know its log's edition. The handshake now has a protocol number, for the next time.
+
+## On real processes
+
+Three replicas and two gateways on one machine were upgraded from 3.1 one at a time, with a payment after each step. The times are of one run, from the start of all replicas until all were ready.
+
+| Start | |
+|---|---|
+| One replica and one gateway still run 3.1 | 2.1 s, since that gateway is silent |
+| All are upgraded | 0.2 s |
+| All replicas on the folders that they were moved from, a payment short | they stayed closed, and said why |
+| One of those has its true folders again | 0.5 s, with every payment |
+
+`devnet` used to start gateways only once the ledger served. A resumed network then waited 2 s for them, and a copied one a minute. Any script that starts nodes in that order will too.

@@ -28,6 +28,17 @@ tests:
       - {series: 'quorumglass_box_old_batches_missing{instance="a"}', values: 0x10}
     alert_rule_test:
       - {eval_time: 5m, alertname: LedgerHasNoQuorum, exp_alerts: []}
+  - name: a gateway shows an open replica a checkpoint that its log lacks
+    interval: 1m
+    input_series:
+      - {series: 'quorumglass_ledger_conflicting_checkpoint{instance="a"}', values: 0 1 1}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: ConfirmedWritesMissing, exp_alerts: []}
+      - eval_time: 1m
+        alertname: ConfirmedWritesMissing
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "A gateway has shown a a checkpoint that its log does not extend."}
   - name: an operator's disk fails, and is mended
     interval: 1m
     input_series:
