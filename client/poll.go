@@ -91,7 +91,7 @@ type Poll struct {
 	// one later; set it if voters will check their receipts after the close (journal/changing-a-vote.md).
 	Changes uint32
 	// Committee is how many operators share the key, of whom a majority can open the total.
-	// Zero means 21 if 30 operators are present, and otherwise 11.
+	// Zero means 21 if 30 operators are present, and otherwise 11. A poll of over a week gets 31 if 45 are, and it fits.
 	Committee uint32
 	// MinBallots is the fewest that are ever decrypted. Zero means
 	// ten, or half of a roll under 20 but at least 3, or a twentieth of one over 200 up to 100.

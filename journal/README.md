@@ -17,6 +17,7 @@ before this repository and is not in it.
 | [cryptography-review-2](cryptography-review-2.md) | the same for the short proof, slots, groups, clashes, openings and the beacon |
 | [folded-slices](folded-slices.md) | version 3's slices, shares, totals and lock: doing without anchors |
 | [draw-and-beacon](draw-and-beacon.md) | the draw and its randomness |
+| [long-polls](long-polls.md) | a larger committee and a day to decrypt, for polls of over a week |
 | [threshold-beacon](threshold-beacon.md) | a beacon that no replica holds, and a founding with no trusted machine |
 
 | The ledger | |

@@ -147,7 +147,7 @@ export interface Plan {
   changes?: number;
   keygenWindowMs?: number;
   decryptWindowMs?: number;
-  /** By default 21 if 30 operators are present, and otherwise 11. `quote` then says which. */
+  /** By default 21 if 30 operators are present, and otherwise 11. A poll of over a week gets 31 if 45 are, it fits, and its fee covers that. `quote` then says which. */
   committee?: number;
   /** By default a majority. */
   threshold?: number;

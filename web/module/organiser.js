@@ -13,7 +13,7 @@ import { keysOf, settle, urlsOf } from "./net/settle.js";
 import { readBest } from "./net/witnesses.js";
 import { checkClock, isSignedByQuorum, openWrite, settleWrite, signWrite, writeLifetimeMs } from "./net/write.js";
 import { closeNow, defaultLatestClose, extend } from "./organising/closing.js";
-import { defaultCommittee, provesOnlySmall } from "./organising/committee.js";
+import { committeesFrom, defaultDecryptWindowMs, provesNoLarger } from "./organising/committee.js";
 import { issuerOf } from "./organising/issuer.js";
 import { endOf, openPollsOf, pollsOf, statusOf, watch } from "./organising/progress.js";
 import { RollBook } from "./organising/rollbook.js";
@@ -64,28 +64,37 @@ class Organiser {
     const lone = ({ fee, isInForce }) => {
       if (fee > 0 && !isInForce) throw new Refusal("Unavailable", "one gateway has quoted a fee, and does not prove that its prices are still in force");
     };
-    let smallest = Infinity;
+    const sizes = new Set();
     const offerFrom = async (call) => {
       const offer = await this.#offerFrom(call, plan);
-      smallest = Math.min(smallest, offer.committee);
+      sizes.add(offer.committee);
       return offer;
     };
     const { fee, maxCharge, committee } = await readBest(this.#network, offerFrom, compare, options, lone);
-    if (smallest < committee && (await provesOnlySmall(this.#network, options))) return { ...(await this.quote({ ...plan, committee: smallest }, options)), committee: smallest };
+    for (const size of [...sizes].filter((size) => size < committee).sort((a, b) => a - b)) {
+      if (await provesNoLarger(this.#network, size, options)) return { ...(await this.quote({ ...plan, committee: size }, options)), committee: size };
+    }
     return { fee, maxCharge, ...(!plan.committee && { committee }) };
   }
 
-  /** The ledger takes whatever fee it is offered, so that is held to the proved settings. It takes only the true charge. */
+  /** A long poll gets the larger committee only if it fits that, and any fee and charge in its plan cover it. */
   async #offerFrom(call, plan) {
-    const { settings, index, isInForce } = await this.#settingsFrom(call);
-    const committee = plan.committee || Math.max(await defaultCommittee(call, plan), settings.min_committee ?? 0);
+    const { settings, ...proved } = await this.#settingsFrom(call);
+    const [committee, fallback] = await committeesFrom(call, plan, settings.min_committee ?? 0);
+    const first = await this.#priceFrom(call, plan, committee, settings).catch((error) => (fallback && error.reason === "InvalidJob" ? undefined : Promise.reject(error)));
+    const isAfforded = first && first.fee <= (plan.fee || Infinity) && first.maxCharge <= (plan.maxCharge || Infinity);
+    return { ...proved, ...(isAfforded || !fallback ? first : await this.#priceFrom(call, plan, fallback, settings)) };
+  }
+
+  /** The ledger takes whatever fee it is offered, so that is held to the proved settings. It takes only the true charge. */
+  async #priceFrom(call, plan, committee, settings) {
     const spec = this.#specOf({ ...plan, committee }, settings);
     const most = leastFeeOf(settings, spec, Date.now() - writeLifetimeMs);
     spec.questions = spec.questions.map(({ kind, rule, ...question }) => ({ ...question, kind: kind && `KIND_${kind.toUpperCase()}`, rule: rule && `RULE_${rule.toUpperCase()}` }));
     const { leastFee = 0, charge = 0 } = await call("GetQuote", { spec });
     if (!(Number(leastFee) <= most)) throw new Refusal("FalseAnswer", `it asks a fee of ${leastFee}, and the network's settings make it ${most}`);
     if (![leastFee, charge].every((amount) => /^\d{1,20}$/.test(amount))) throw new Refusal("FalseAnswer", "its fee or its charge is no amount");
-    return { index, isInForce, committee, fee: Number(leastFee), maxCharge: between(1, Number(charge), Number.MAX_SAFE_INTEGER) };
+    return { committee, fee: Number(leastFee), maxCharge: between(1, Number(charge), Number.MAX_SAFE_INTEGER) };
   }
 
   /** Returns proved settings, their place in the log, and whether Q replicas have signed that they are still in force. */
@@ -302,7 +311,6 @@ function withDefaults(plan, { min_window_ms: leastWindowMs }, spare = spareOf(pl
   const { rollSize, closesMs, groups = [], breakdowns = [] } = plan;
   if (!(rollSize > 0 && closesMs > 0)) throw new TypeError("a poll needs rollSize and closesMs");
   const maxVoters = plan.maxVoters ?? Number(rollSize) + spare;
-  const decryptMinutes = between(10, Math.round((closesMs - Date.now()) / 2 / minuteMs), 12 * 60);
   const defaults = {
     maxVoters,
     latestCloseMs: defaultLatestClose(plan),
@@ -310,7 +318,7 @@ function withDefaults(plan, { min_window_ms: leastWindowMs }, spare = spareOf(pl
     minBallots: minBallotsOf(rollSize),
     groupMinimum: groups.length + breakdowns.length > 0 ? 20 : 0,
     keygenWindowMs: Math.max(minuteMs, leastWindowMs),
-    decryptWindowMs: Math.max(decryptMinutes * minuteMs, leastWindowMs),
+    decryptWindowMs: Math.max(defaultDecryptWindowMs(plan), leastWindowMs),
   };
   return { ...defaults, ...Object.fromEntries(Object.entries(plan).filter(([, value]) => value !== undefined)) };
 }

@@ -10,6 +10,7 @@ import { isLegal, kinds } from "../module/crypto/question.js";
 import { isSignedBy } from "../module/crypto/signature.js";
 import { Evidence } from "../module/log/evidence.js";
 import { decode } from "../module/log/wire.js";
+import { defaultCommittees, defaultDecryptWindowMs } from "../module/organising/committee.js";
 import { minBallotsOf, spareOf, standingSpareOf, withSpare } from "../module/organising/room.js";
 import { linksOf } from "../module/organising/voters.js";
 import { outcomeOf } from "../module/outcome.js";
@@ -28,6 +29,10 @@ const shapeOf = ({ Kind, Options, Min, Max, Optional, Variance, Ties }) =>
 
 const methods = {
   room: ({ Size, Places }) => ({ Own: withSpare(Size, spareOf(Size.voters)), Standing: withSpare(Size, standingSpareOf(Size.voters, Places)), MinBallots: minBallotsOf(Size.voters) }),
+  committees({ CloseInMs, LatestInMs, Threshold, Present, Least }) {
+    const plan = { closesMs: Date.now() + CloseInMs, latestCloseMs: Date.now() + LatestInMs, threshold: Threshold };
+    return { Sizes: defaultCommittees(plan, Present, Least), WindowMs: defaultDecryptWindowMs(plan) };
+  },
   motion: (sides) => requestedQuestion({ kind: "motion", ...sides }).options,
   links: ({ sites, pass, ...voter }) => Object.values(linksOf(sites, voter, pass)),
   notice: ({ ballot, pass }) => Object.values(noticeOf(fromBase64(ballot), pass)).map((stub) => toBase64(stub)),

@@ -3,7 +3,7 @@ import { test } from "node:test";
 import { encode } from "../module/log/encode.js";
 import { decode } from "../module/log/wire.js";
 import { Link } from "../module/net/gateways.js";
-import { provesOnlySmall } from "../module/organising/committee.js";
+import { provesNoLarger } from "../module/organising/committee.js";
 
 const gateways = ["http://liar.invalid", "http://honest.invalid"];
 const identities = Array.from({ length: 30 }, (_, i) => i.toString(16).padStart(64, "0"));
@@ -18,7 +18,7 @@ function isSmall(t, leafOf) {
     return Response.json(url.endsWith("ListOperators") ? { operators: identities.map(leaf) } : { proof: { leaves: [leaf(JSON.parse(body).identity)] } });
   });
   const events = ({ leaves: [{ identity, away }] }) => [{ operator: decode("Operator", encode("Operator", { identity, away })) }];
-  return provesOnlySmall({ gateways, keys: new Map(gateways.map((url) => [url, url])), link: new Link(), evidence: { eras: { events } } });
+  return provesNoLarger({ gateways, keys: new Map(gateways.map((url) => [url, url])), link: new Link(), evidence: { eras: { events } } }, 11);
 }
 
 test("a liar's old leaf does not bring an operator back", async (t) => {

@@ -1,7 +1,9 @@
 package moduletest
 
 import (
+	"reflect"
 	"testing"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
@@ -34,6 +36,37 @@ func TestAPollHasTheSameRoomAsInGo(t *testing.T) {
 		}
 		if got.Value != want {
 			t.Errorf("%+v has %+v in Go, and %+v in JavaScript", cases[i], want, got)
+		}
+	}
+}
+
+func TestAPollHasTheSameCommitteeAndWindowAsInGo(t *testing.T) {
+	type plan struct {
+		CloseInMs, LatestInMs int64
+		Threshold, Least      uint32
+		Present               int
+	}
+	type defaults struct {
+		Sizes    []uint32
+		WindowMs int64
+	}
+	const hour, week = 3_600_000, 7 * 24 * 3_600_000
+	var cases []plan
+	for _, times := range [][2]int64{{hour / 60, hour}, {hour, hour}, {week, 2 * week}, {week + hour, week + hour}, {hour, 2*week + hour}} {
+		for _, present := range []int{0, 29, 30, 44, 45} {
+			for _, threshold := range []uint32{0, 11, 12} {
+				for _, least := range []uint32{3, 25, 31, 33} {
+					cases = append(cases, plan{times[0], times[1], threshold, least, present})
+				}
+			}
+		}
+	}
+	for i, got := range ask[defaults](t, "committees", cases) {
+		p, now := cases[i], time.Now().UnixMilli()
+		spec := &api.JobSpec{ClosesMs: now + p.CloseInMs, LatestCloseMs: now + p.LatestInMs, Threshold: p.Threshold}
+		want := defaults{organising.DefaultCommittees(spec, p.Present, p.Least), organising.WithDefaults(new(client.Genesis), spec).DecryptWindowMs}
+		if !reflect.DeepEqual(got.Value, want) {
+			t.Errorf("%+v has %+v in Go, and %+v in JavaScript", p, want, got)
 		}
 	}
 }

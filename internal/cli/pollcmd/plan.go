@@ -90,11 +90,11 @@ func (p *pollFlags) addFlags(flags *pflag.FlagSet) {
 	flags.Uint32Var(&p.CellMinimum, "cell-min", 0, "with several group columns, the fewest ballots that an answer can be traced to (default 5)")
 	flags.StringVar(&p.Quorum, "quorum", "", "with less `weight` the counts are published and nobody wins: a number, or a share of the roll such as 50%")
 	flags.StringVar(&p.TieBreak, "tie-break", "", "give `lot` to break ties by the network's beacon (default they are only reported)")
-	flags.Uint32Var(&p.Committee, "committee", 0, "how many members (default 21 if 30 operators are present, and otherwise 11)")
+	flags.Uint32Var(&p.Committee, "committee", 0, "how many members (default 21 if 30 operators are present, and otherwise 11; for a poll of over a week, 31 if 45 are)")
 	flags.Uint32Var(&p.Threshold, "threshold", 0, thresholdHelp)
 	flags.Uint64Var(&p.Fee, "fee", 0, "what the committee is paid; refunded if the poll fails (default the network's least)")
 	flags.DurationVar(&p.KeyWindow, "key-window", 0, "how long the committee has to make the key (default 1m)")
-	flags.DurationVar(&p.DecryptWindow, "decrypt-window", 0, "how long after the close it has to decrypt (default half the poll's length, from 10m to 12h)")
+	flags.DurationVar(&p.DecryptWindow, "decrypt-window", 0, "how long after the close it has to decrypt (default half the poll's length, from 10m to 12h; for a poll of over a week, 24h)")
 }
 
 // underFlags calls load, and then puts back what flags gave, as they outrank what it loads.

@@ -176,7 +176,7 @@ func runBeside(t *testing.T, n *bubble.Network, fresh func() *client.Client) {
 }
 
 func TestOneGatewayCannotSizeTheCommittee(t *testing.T) {
-	for _, test := range []struct{ operators, claimed, want uint32 }{{21, 30, organising.SmallCommittee}, {30, 11, organising.LargeCommittee}} {
+	for _, test := range []struct{ operators, claimed, want uint32 }{{21, 30, organising.SmallCommittee}, {30, 11, 21}} {
 		bubble.Run(t, bubble.Config{Gateways: 2, Operators: int(test.operators)}, func(t *testing.T, n *bubble.Network) {
 			spec := n.Spec(time.Hour)
 			spec.Committee, spec.Threshold, spec.Fee = 0, 0, 0
@@ -204,7 +204,7 @@ func TestOperatorsThatAreAwayDoNotCountForALiar(t *testing.T) {
 		before := quote(11) // and the liar keeps each operator's leaf
 		n.Operators[0].Kill()
 		time.Sleep(3 * time.Duration(n.Genesis.AwayAfterMs) * time.Millisecond)
-		if after := quote(30); before != organising.LargeCommittee || after != organising.SmallCommittee {
+		if after := quote(30); before != 21 || after != organising.SmallCommittee {
 			t.Errorf("the committee is of %d with all present, and of %d with one away", before, after)
 		}
 	})

@@ -23,7 +23,7 @@ export function aboutRollTab({ poll: { id, plan, versions }, path }) {
         h("div.fields", edit.text("organiser", "Who is asking", "", {}), edit.text("contact", "How members can reach you", "", {})),
         edit.tick("unlisted", "Leave its polls out of the public list.", "That does not make them secret."),
         h("details", h("summary", { id: "more" }, "More settings"), h("div.stack",
-          edit.number("committee", "Computers that guard each poll's key", "If empty: 21, or 11 on a small network.", "")))),
+          edit.number("committee", "Computers that guard each poll's key", "If empty: 21, or 31 for a poll of over a week. A small network has fewer.", "")))),
       h("div.actions", h("a.button.primary", { href: `#/poll/${id}/import` }, "Next: members"))),
     card("One link for every vote", null,
       h("p.small", "Each member gets a link once. It serves for every motion at a meeting, and every poll between meetings. Members can join and leave at any time.")));

@@ -185,7 +185,7 @@ export function writeTab({ poll: { id, plan, versions, roll }, path }) {
           edit.number("cell_min", "Fewest votes where groups overlap", "Comparing results traces no answer to fewer voters than this.", "5"),
           edit.number("changes", "Times a voter may change their vote", "Changes are public, and a dishonest voting page could make one unseen.", "0"),
           edit.number("spare", "Spare links", "For added voters. If empty: a tenth of the voters."),
-          edit.number("committee", "Computers that guard the key", "More are safer, and cost more. If empty: 21, or 11 on a small network."),
+          edit.number("committee", "Computers that guard the key", "More are safer, and cost more. If empty: 21, or 31 for a poll of over a week. A small network has fewer."),
         )),
       ),
     ),

@@ -1,7 +1,6 @@
 package organising
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -14,50 +13,67 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
+// SmallCommittee is the default where a network has too few operators for any other.
+const SmallCommittee = 11
+
+// A tier is a default committee, and how many operators must be present for it. Without some to spare, the draw would take nearly all.
+type tier struct {
+	seats     uint32
+	operators int
+}
+
 // A fifth of the stake captures 6 seats of 11 in one poll of 86, and 11 of 21 in one of a thousand.
-// The large committee needs operators to spare, or the draw would have to take nearly all of them.
-const (
-	SmallCommittee, LargeCommittee = 11, 21
-	operatorsForLarge              = 30
-)
+// The last is only for a long poll, whose members may go for good before its close (journal/long-polls.md).
+var small, usual, lasting = tier{SmallCommittee, 0}, tier{21, 30}, tier{31, 45}
 
 // Majority is the default threshold.
 func Majority(committee uint32) uint32 { return committee/2 + 1 }
 
-// fillCommittee goes by one gateway's count of the operators that are present. A threshold that
-// is given alone is of the small committee, unless it is too large for that.
-func fillCommittee(ctx context.Context, g *client.Gateway, spec *api.JobSpec, least uint32) error {
-	if spec.Committee == 0 {
-		isLarge := spec.Threshold > SmallCommittee
-		if spec.Threshold == 0 {
-			status, err := g.Ledger.GetStatus(ctx, new(api.GetStatusRequest))
-			if err != nil {
-				return err
-			}
-			isLarge = int64(status.GetOperators())-int64(status.GetOperatorsAway()) >= operatorsForLarge
-		}
-		if spec.Committee = max(SmallCommittee, least); isLarge {
-			spec.Committee = max(LargeCommittee, least)
-		}
+// DefaultCommittees returns the sizes for a poll that names none, of which the first that fits is taken. None is below
+// the network's least. A threshold that is given alone is of the small committee, unless it is too large for that.
+func DefaultCommittees(spec *api.JobSpec, present int, least uint32) []uint32 {
+	switch {
+	case spec.Threshold > small.seats:
+	case spec.Threshold > 0 || present < usual.operators:
+		return []uint32{max(small.seats, least)}
+	case present >= lasting.operators && isLong(spec) && least < lasting.seats:
+		return []uint32{lasting.seats, max(usual.seats, least)}
 	}
-	spec.Threshold = cmp.Or(spec.Threshold, Majority(spec.Committee))
-	return nil
+	return []uint32{max(usual.seats, least)}
 }
 
-// provesOnlySmall reports whether two gateways prove enough operators for the small committee, and too few present for the large.
+// committeesFrom goes by one gateway's count of the operators that are present.
+func committeesFrom(ctx context.Context, g *client.Gateway, spec *api.JobSpec, least uint32) ([]uint32, error) {
+	switch {
+	case spec.Committee > 0:
+		return []uint32{spec.Committee}, nil
+	case spec.Threshold > 0:
+		return DefaultCommittees(spec, 0, least), nil
+	}
+	status, err := g.Ledger.GetStatus(ctx, new(api.GetStatusRequest))
+	return DefaultCommittees(spec, int(status.GetOperators())-int(status.GetOperatorsAway()), least), err
+}
+
+// provesNoLarger reports whether two gateways prove enough operators for a default committee, and too few present for the next.
 // That settles it where two differ, so that a liar can neither shrink the committee nor ask for one that cannot be drawn.
-func (c *Client) provesOnlySmall(ctx context.Context) bool {
+func (c *Client) provesNoLarger(ctx context.Context, seats uint32) bool {
+	own, next := small, usual
+	if seats >= usual.seats {
+		own, next = usual, lasting
+	}
 	ctx, cancel := context.WithTimeout(ctx, client.GraveWait)
 	defer cancel()
-	claimed, err := client.Ask(ctx, c.Client, client.OfTwo(c.listedOperatorsFrom, operatorLeaves.join))
-	if err != nil || claimed.present() < operatorsForLarge {
-		return err == nil && len(claimed) >= SmallCommittee
+	claimed, err := client.Ask(ctx, c.Client, client.OfTwo(func(ctx context.Context, g *client.Gateway) (operatorLeaves, error) {
+		return c.listedOperatorsFrom(ctx, g, next.operators)
+	}, operatorLeaves.join))
+	if err != nil || claimed.present() < next.operators {
+		return err == nil && len(claimed) >= int(own.seats)
 	}
 	// A leaf may be from before its operator went away, and then the other gateway has a later one.
 	latest, err := client.Ask(ctx, c.Client, client.OfTwo(func(ctx context.Context, g *client.Gateway) (operatorLeaves, error) {
 		return c.operatorLeavesFrom(ctx, g, slices.Collect(maps.Keys(claimed)))
 	}, operatorLeaves.join))
-	return err == nil && claimed.join(latest).present() < operatorsForLarge
+	return err == nil && claimed.join(latest).present() < next.operators
 }
 
 // operatorLeaves has the latest that is known of each operator, by identity.
@@ -89,8 +105,8 @@ func (a operatorLeaves) present() (count int) {
 
 func isPresent(operator *api.Operator) bool { return !operator.GetLeft() && !operator.GetAway() }
 
-// listedOperatorsFrom proves no more than the large committee needs, with those who are present first.
-func (c *Client) listedOperatorsFrom(ctx context.Context, g *client.Gateway) (operatorLeaves, error) {
+// listedOperatorsFrom proves no more than are needed, with those who are present first.
+func (c *Client) listedOperatorsFrom(ctx context.Context, g *client.Gateway, needed int) (operatorLeaves, error) {
 	const mostListed = 1000
 	page, err := g.Ledger.ListOperators(ctx, &api.ListOperatorsRequest{Limit: mostListed})
 	if err != nil {
@@ -105,7 +121,7 @@ func (c *Client) listedOperatorsFrom(ctx context.Context, g *client.Gateway) (op
 		}
 	}
 	listed := append(present, away...)
-	return c.operatorLeavesFrom(ctx, g, listed[:min(len(listed), operatorsForLarge)])
+	return c.operatorLeavesFrom(ctx, g, listed[:min(len(listed), needed)])
 }
 
 func (c *Client) operatorLeavesFrom(ctx context.Context, g *client.Gateway, identities []string) (operatorLeaves, error) {

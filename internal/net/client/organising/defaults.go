@@ -20,7 +20,7 @@ import (
 //     For no minimum, give 1.
 //   - GroupMinimum is 20, if results are given by groups.
 //   - The key window is a minute.
-//   - The decryption window is half the time until the close, from 10 minutes to 12 hours.
+//   - The decryption window is half the time until the close, from 10 minutes to 12 hours. In a long poll it is 24 hours.
 //
 // Neither window is below the network's least. The spec is of version 3:
 // its Groups become its one breakdown, and CellMinimum is 5, or GroupMinimum if that is less.
@@ -44,6 +44,9 @@ func WithDefaults(g *client.Genesis, spec *api.JobSpec) *api.JobSpec {
 	// A long window costs nothing unless members are down, and then it saves a
 	// poll that people spent days voting in.
 	decrypting := min(max(time.Until(time.UnixMilli(filled.ClosesMs))/2, 10*time.Minute), 12*time.Hour).Round(time.Minute)
+	if isLong(filled) {
+		decrypting = records.MaxWindow
+	}
 	filled.DecryptWindowMs = cmp.Or(filled.DecryptWindowMs, max(decrypting.Milliseconds(), g.MinWindowMs))
 	filled.KeygenWindowMs = cmp.Or(filled.KeygenWindowMs, max(time.Minute.Milliseconds(), g.MinWindowMs))
 	filled.Version = cmp.Or(filled.Version, records.Version)
@@ -51,6 +54,13 @@ func WithDefaults(g *client.Genesis, spec *api.JobSpec) *api.JobSpec {
 	fillBreakdowns(filled)
 	sizeBlankLock(g, filled)
 	return filled
+}
+
+// isLong reports whether a poll closes in over a week, or may be extended further than a week's poll may by default.
+// Its committee is drawn now, whenever it opens, and no extension draws another.
+func isLong(spec *api.JobSpec) bool {
+	const week = 7 * 24 * time.Hour
+	return time.Until(time.UnixMilli(spec.ClosesMs)) > week || time.Until(time.UnixMilli(spec.LatestCloseMs)) > 2*week
 }
 
 // fillBreakdowns makes a spec's groups its one breakdown, so that a pass's group is its cell.

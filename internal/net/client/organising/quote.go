@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -55,8 +57,8 @@ func compareOffers(a, b offer) int {
 
 // Quote prices a poll, or gives the refusal that its request would get. It fills in
 // what [WithDefaults] does, from the present settings. A Fee of zero becomes the
-// least, and a MaxCharge of zero the charge. A Committee of zero becomes 21 if 30 operators
-// are present, and otherwise 11. A Threshold of zero becomes its majority.
+// least, and a MaxCharge of zero the charge. A Committee of zero becomes the first of its
+// [DefaultCommittees] that the network takes, within any Fee and MaxCharge that are given. A Threshold of zero becomes its majority.
 //
 // The fee is held to settings that the keepers have signed. It is filled in only if Q replicas
 // have signed that those are still in force, or two gateways say so.
@@ -85,8 +87,13 @@ func (c *Client) Quote(ctx context.Context, spec *api.JobSpec) (*Quote, error) {
 	if err != nil {
 		return nil, err
 	}
+	var sizes []uint32
 	for size := range committees.Range {
-		if size := size.(uint32); size < quote.Spec.Committee && c.provesOnlySmall(ctx) {
+		sizes = append(sizes, size.(uint32))
+	}
+	slices.Sort(sizes)
+	for _, size := range sizes {
+		if size < quote.Spec.Committee && c.provesNoLarger(ctx, size) {
 			smaller := proto.CloneOf(asked)
 			smaller.Committee = size
 			return c.Quote(ctx, smaller)
@@ -120,14 +127,19 @@ func (c *Client) offerFrom(ctx context.Context, g *client.Gateway, spec *api.Job
 	settings := shown.Settings
 	spec = WithDefaults(&client.Genesis{Settings: settings.Settings}, spec)
 	sizeBlankLock(c.Trusted(), spec)
-	if err := fillCommittee(ctx, g, spec, uint32(settings.MinCommittee)); err != nil {
+	sizes, err := committeesFrom(ctx, g, spec, uint32(settings.MinCommittee))
+	if err != nil {
 		return offer{}, err
 	}
-	quoted, err := g.Ledger.GetQuote(ctx, &api.GetQuoteRequest{Spec: spec})
-	if api.ReasonOf(err) == api.Reason_REASON_INVALID_JOB {
-		// The ledger does not work out what would fit.
-		narrow := spec.Version == records.Version && !c.Evidence().Era().Network.AllowsWide(settings.Settings)
-		err = cmp.Or(records.CheckFit(c.Evidence().Profile, spec, narrow), err)
+	var quoted *api.GetQuoteResponse
+	threshold := spec.Threshold
+	for _, size := range sizes {
+		spec.Committee, spec.Threshold = size, cmp.Or(threshold, Majority(size))
+		quoted, err = c.priceFrom(ctx, g, spec, settings)
+		isAfforded := quoted.GetLeastFee() <= cmp.Or(spec.Fee, math.MaxUint64) && quoted.GetCharge() <= cmp.Or(spec.MaxCharge, math.MaxUint64)
+		if api.ReasonOf(err) != api.Reason_REASON_INVALID_JOB && isAfforded {
+			break
+		}
 	}
 	if err != nil {
 		return offer{}, err
@@ -141,4 +153,15 @@ func (c *Client) offerFrom(ctx context.Context, g *client.Gateway, spec *api.Job
 		return offer{}, api.Refuse(api.Reason_REASON_UNAVAILABLE, "the prices may just have changed")
 	}
 	return offer{}, client.FalseAnswer(fmt.Errorf("it asks a fee of %d, and the network's settings make it %d", quoted.GetLeastFee(), most))
+}
+
+// priceFrom is one gateway's word. Whether a poll fits is worked out here too, since a liar could say that it does,
+// and the ledger does not say what would.
+func (c *Client) priceFrom(ctx context.Context, g *client.Gateway, spec *api.JobSpec, settings client.Settings) (*api.GetQuoteResponse, error) {
+	quoted, err := g.Ledger.GetQuote(ctx, &api.GetQuoteRequest{Spec: spec})
+	if api.ReasonOf(err) == api.Reason_REASON_INVALID_JOB || (err == nil && spec.Committee == lasting.seats) {
+		narrow := spec.Version == records.Version && !c.Evidence().Era().Network.AllowsWide(settings.Settings)
+		err = cmp.Or(records.CheckFit(c.Evidence().Profile, spec, narrow), err)
+	}
+	return quoted, err
 }
