@@ -23,6 +23,7 @@ import { readGenesis } from "../verifier/log/network.js";
 import { decide as recount } from "../verifier/count/decide.js";
 import { lotOf } from "../verifier/count/ties.js";
 import { fromJSON } from "../verifier/log/protobuf.js";
+import { voteInAPause } from "./pause.js";
 
 const shapeOf = ({ Kind, Options, Min, Max, Optional, Variance, Ties }) =>
   ({ kind: kinds[Kind], options: Options, min: Min, max: Max, optional: Optional, variance: Variance, ties: Ties });
@@ -33,6 +34,7 @@ const methods = {
     const plan = { closesMs: Date.now() + CloseInMs, latestCloseMs: Date.now() + LatestInMs, threshold: Threshold };
     return { Sizes: defaultCommittees(plan, Present, Least), WindowMs: defaultDecryptWindowMs(plan) };
   },
+  pause: voteInAPause,
   motion: (sides) => requestedQuestion({ kind: "motion", ...sides }).options,
   links: ({ sites, pass, ...voter }) => Object.values(linksOf(sites, voter, pass)),
   notice: ({ ballot, pass }) => Object.values(noticeOf(fromBase64(ballot), pass)).map((stub) => toBase64(stub)),
