@@ -84,6 +84,7 @@ const latestEvery = 30 * time.Second
 // to every replica, so most name the stage that is known, and take the next replica's record.
 type Rechecks struct{ askedLatest time.Time }
 
+// Stage returns the AtLeast of the next read.
 func (r *Rechecks) Stage(known *api.Job) api.Stage {
 	if time.Since(r.askedLatest) < latestEvery {
 		return known.GetStage()

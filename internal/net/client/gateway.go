@@ -24,6 +24,7 @@ type Gateway struct {
 	silence silence
 }
 
+// NewGateway makes no connection yet.
 func NewGateway(address string, httpClient connect.HTTPClient) (*Gateway, error) {
 	address = strings.TrimRight(address, "/")
 	if u, err := url.Parse(address); err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {

@@ -52,6 +52,7 @@ type ShareProof struct {
 	anchor []byte // nil if it has none, or one that is verified already
 }
 
+// ProofsFrom fetches some shares' proofs from one gateway, for [VerifyShares].
 func ProofsFrom(ctx context.Context, g *Gateway, check *evidence.ResultCheck, shares []*api.Share) ([]ShareProof, error) {
 	proofs := make([]ShareProof, len(shares))
 	var hashes [][]byte
@@ -70,6 +71,7 @@ func ProofsFrom(ctx context.Context, g *Gateway, check *evidence.ResultCheck, sh
 	return proofs, err
 }
 
+// VerifyShares checks that shares are decryptions of a total.
 func VerifyShares(check *evidence.ResultCheck, total []byte, withheld []uint32, proofs []ShareProof) error {
 	var group errgroup.Group
 	for _, p := range proofs {

@@ -55,10 +55,12 @@ func (c *Client) Sign(ctx context.Context, key ed25519.PrivateKey, w *api.Write)
 	return c.SignWith(ctx, key, records.NewNonce(), w)
 }
 
+// SignWith is [Client.Sign] with a nonce of the caller's.
 func (c *Client) SignWith(ctx context.Context, key ed25519.PrivateKey, nonce Nonce, w *api.Write) ([]byte, error) {
 	return c.Countersign(ctx, key, key, nonce, w)
 }
 
+// Countersign is [Client.SignWith] for a write that needs a registrar's word too.
 func (c *Client) Countersign(ctx context.Context, payer, registrar ed25519.PrivateKey, nonce Nonce, w *api.Write) ([]byte, error) {
 	if err := c.CheckClock(ctx); err != nil {
 		return nil, err
@@ -88,6 +90,7 @@ type openWrite struct {
 	attachment []byte
 }
 
+// OpenWrite decodes a signed write.
 func (c *Client) OpenWrite(data []byte) (openWrite, error) {
 	signed := new(api.SignedWrite)
 	if wire.Unmarshal(data, signed) != nil {
@@ -150,6 +153,7 @@ func (c *Client) settle(ctx context.Context, data []byte) (settlement, error) {
 	return settled, settled.refusal
 }
 
+// Submit is [Client.Sign] and then [Client.Settle].
 func (c *Client) Submit(ctx context.Context, key ed25519.PrivateKey, w *api.Write) error {
 	signed, err := c.Sign(ctx, key, w)
 	if err == nil {
