@@ -36,7 +36,7 @@ const poll = {
 const ciphertextOf = (stub) => stub.subarray(format3.headerSize, format3.headerSize + 32);
 const isWithdrawal = (stub) => stub[format3.headerSize + 32] === 1;
 
-/** The last ballot is what last() gives, once there is a ticket. All gateways but one refuse a notice, as version 3.0 does. */
+/** The last ballot is what last() gives, once there is a ticket. All gateways but one refuse a notice. */
 function outage(t, last, options) {
   const seen = { requests: [] };
   let onTicket;

@@ -1,13 +1,6 @@
 package closes
 
 import (
-	"bytes"
-	"context"
-	"io"
-	"net"
-	"net/http"
-	"net/http/httputil"
-	"net/url"
 	"slices"
 	"sync"
 	"testing"
@@ -18,25 +11,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
-	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
-	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
-
-// front serves a gateway's URL. It passes on the requests that meet has not answered.
-func (s *site) front(index int, meet func(w http.ResponseWriter, r *http.Request, isNotice bool) (answered bool)) {
-	host, address := s.Net.NewHost(), addressOf(s.Genesis.Gateways[index].URL)
-	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: behind(address)})
-	proxy.Transport = &http.Transport{DialContext: func(ctx context.Context, _, to string) (net.Conn, error) { return host.Dial(ctx, to) }}
-	proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
-	go http.Serve(must(host.Listen(address)), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body, _ := io.ReadAll(r.Body)
-		r.Body = io.NopCloser(bytes.NewReader(body))
-		if stub, err := ballot.ParseStub(body); !meet(w, r, err == nil && stub.IsNotice()) {
-			proxy.ServeHTTP(w, r)
-		}
-	}))
-}
 
 // changeAcross has four voters change from other devices 5 s before their closes, in a fault that lasts until some time after. All are owed a receipt.
 func (s *site) changeAcross(f fault, until time.Duration) {
@@ -57,42 +33,6 @@ func (s *site) changeAcross(f fault, until time.Duration) {
 	time.Sleep(time.Until(closes.Add(until)))
 	heal()
 	voting.Wait()
-}
-
-// Version 3.0 takes a notice for a second first ballot, and its ticket for another ballot's.
-func TestANoticeGetsPastGatewaysOfVersion3(t *testing.T) {
-	for name, answer := range map[string]func(*rpc.Reply, *http.Request){
-		"which refuse it": func(reply *rpc.Reply, _ *http.Request) {
-			reply.End(nil, api.Refuse(api.Reason_REASON_ALREADY_VOTED, "another ballot has been counted"))
-		},
-		"which await the ledger": func(reply *rpc.Reply, r *http.Request) {
-			for sleep.For(r.Context(), 400*time.Millisecond) == nil {
-				reply.Hold(rpc.Late, "")
-				reply.Alive()
-			}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			config := bubble.Config{Replicas: 3, Gateways: 4, Shards: 1, RoundTrip: roundTrip, GatewayAddress: behind, Stopped: true}
-			bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
-				at := &site{Network: n, t: t}
-				for index := range n.Gateways {
-					at.front(index, func(w http.ResponseWriter, r *http.Request, isNotice bool) bool {
-						if index == 0 {
-							return false
-						}
-						if r.URL.RawQuery = ""; isNotice {
-							answer(rpc.NewReply(w, r), r)
-						}
-						return isNotice
-					})
-				}
-				n.Start()
-				at.changeAcross(boxesDown, 5*time.Second)
-			})
-		})
-	}
 }
 
 func TestANoticeOutlastsALongOutage(t *testing.T) {

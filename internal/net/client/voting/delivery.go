@@ -110,7 +110,7 @@ func (d *delivery) run(ctx context.Context) (*api.Receipt, error) {
 	}
 	d.policy = policy.New(policy.Config{
 		Own:    d.route.OwnAmong(d.urls),
-		Order:  d.order(),
+		Order:  policy.Order(d.stub.Poll, d.stub.Credential.Serial, d.route.Stripe, len(d.urls)),
 		Closes: d.route.EarliestClose, Voters: int(d.route.Request.Spec().GetMaxVoters()),
 		RoundTrip: link.RoundTrip, Lag: d.client.lags.Usual(time.Now()), Upload: link.Upload, ThinLink: link.IsThin(), Withheld: d.confirmed != nil,
 	})
@@ -148,19 +148,6 @@ func (d *delivery) run(ctx context.Context) (*api.Receipt, error) {
 		}
 	}
 	return nil, client.Interrupted(ctx, d.lastErr)
-}
-
-// order has a change go first where its notice is awaited. Gateways of version 3.0 would hold it as late, while those gave it up.
-func (d *delivery) order() []int {
-	var givers, rest []int
-	for _, gateway := range policy.Order(d.stub.Poll, d.stub.Credential.Serial, d.route.Stripe, len(d.urls)) {
-		if d.stub.Turn > 0 && slices.Contains(d.tickets.givers, d.urls[gateway]) {
-			givers = append(givers, gateway)
-		} else {
-			rest = append(rest, gateway)
-		}
-	}
-	return append(givers, rest...)
 }
 
 func (d *delivery) rerouted() bool { return !slices.Equal(d.urls, d.client.URLsOf(d.route)) }
@@ -230,7 +217,7 @@ func (d *delivery) hear(ctx context.Context, r report) {
 	case client.Unreached(r.err):
 		d.policy.Broke(r.from, now)
 	case r.err != nil && d.stub.IsNotice() && !api.ReasonOf(r.err).Retryable():
-		d.policy.Lied(r.from.Gateway) // version 3.0 takes it for a second first ballot, which is no verdict
+		d.policy.Lied(r.from.Gateway) // only the voter's look-ups end a notice
 	case r.err != nil:
 		d.policy.Refused(r.from, api.ReasonOf(r.err), now)
 		d.noteRefusal(ctx, r.from.Gateway, r.err)
@@ -243,7 +230,7 @@ func (d *delivery) hear(ctx context.Context, r report) {
 	default:
 		d.policy.Held(r.from, now)
 	}
-	if r.outOfTouch || (r.held == rpc.Late && d.stub.IsNotice()) { // as version 3.0 holds one that it cannot yet refuse
+	if r.outOfTouch {
 		d.policy.OutOfTouch(r.from.Gateway)
 	}
 	if r.held == rpc.InLine && d.trace.InLine != nil {

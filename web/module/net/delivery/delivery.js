@@ -93,9 +93,6 @@ class Delivery {
     this.#urls = network.listing.urlsOf(route);
     const closes = Math.round(performance.now()) + Number(route.spec.earliestCloseMs ?? route.spec.closesMs) - Date.now();
     const order = orderOf(parcel.voter.poll, parcel.voter.serial, route.stripe, this.#urls.length);
-    // A change goes first where its notice is awaited. Gateways of version 3.0 would hold it as late, while those gave it up.
-    const hasGivenTicket = (/** @type {number} */ gateway) => Number(parcel.tickets.hasOneFrom(this.#urls[gateway]));
-    if (parcel.voter.turn > 0) order.sort((a, b) => hasGivenTicket(b) - hasGivenTicket(a));
     const own = order.filter((gateway) => route.own?.includes(this.#urls[gateway]));
     this.#policy = new Policy(order, { own, closes, voters: Number(route.spec.maxVoters ?? 0), roundTrip: network.link.roundTrip, upload: network.link.uploadOf(parcel.ballot?.length ?? 0), isWithheld: parcel.isWithheld || !parcel.ballot });
   }
@@ -150,10 +147,7 @@ class Delivery {
       this.#policy.ticketed();
       this.#options.onTickets?.(tickets.saved);
     });
-    const onLate = () => report((now) => {
-      this.#policy.late(name, now);
-      if (!ballot) this.#passBy(name); // as version 3.0 holds a notice that it cannot yet refuse
-    });
+    const onLate = () => report((now) => this.#policy.late(name, now));
     const listeners = { onHeld, onRenewed: (isOutOfTouch = false) => onHeld("", isOutOfTouch), onLate };
     try {
       const { receipt, room, pauseMs, outOfTouch } = await sendBallot(url, name.isStub ? stub : ballot, { isStub: name.isStub, tickets: tickets.shown, signal, link: this.#network.link, ...listeners });

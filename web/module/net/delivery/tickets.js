@@ -24,11 +24,6 @@ export class Tickets {
     return true;
   }
 
-  /** @param {string} giver */
-  hasOneFrom(giver) {
-    return this.#byGiver.has(giver);
-  }
-
   get shown() {
     return [...this.#byGiver.values()];
   }
