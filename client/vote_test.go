@@ -8,6 +8,7 @@ import (
 	"github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 )
 
 func TestAVoteThatIsGivenUpAndMadeAgainGetsItsReceipt(t *testing.T) {
@@ -50,4 +51,34 @@ func TestAVoteThatIsGivenUpAndMadeAgainGetsItsReceipt(t *testing.T) {
 	if _, err := network.Vote(t.Context(), links[1], []int{0}); client.Reason(err) != "AlreadyVoted" {
 		t.Errorf("another answer gets %v", err)
 	}
+}
+
+func TestARepeatedChangeUndoesNoneThatWasMadeSinceItsFirstTry(t *testing.T) {
+	bubble.Run(t, bubble.Config{}, func(t *testing.T, n *bubble.Network) {
+		home, away := client.Over(n.NewClient()), client.Over(n.NewClient())
+		want := func(reason string) func([]byte, error) {
+			return func(_ []byte, err error) {
+				t.Helper()
+				if client.Reason(err) != reason || (err == nil) != (reason == "") {
+					t.Fatalf("got %v, want %q", err, reason)
+				}
+				time.Sleep(time.Second)
+			}
+		}
+		number, links, err := home.Create(n.Context(), n.Treasury, client.Poll{
+			Questions: []client.Question{{Options: []string{"a", "b", "c"}}}, Voters: make([]client.Voter, 3), Closes: time.Now().Add(time.Hour), Committee: 3, Changes: 3,
+		})
+		want("")(nil, err)
+		code := client.NewChangeCode()
+		choice := func(option int) client.Ballot {
+			return client.Ballot{Link: links[0], Poll: number, Answers: [][]int{{option}}, Code: code}
+		}
+		want("")(home.Cast(n.Context(), choice(0)))
+		givenUp, cancel := context.WithCancel(n.Context())
+		cancel()
+		want("Unavailable")(home.ChangeLast(givenUp, choice(1)))
+		want("")(away.ChangeLast(n.Context(), choice(2)))
+		want("AlreadyVoted")(home.ChangeLast(n.Context(), choice(1)))
+		want("")(home.ChangeLast(n.Context(), choice(1)))
+	})
 }
