@@ -174,6 +174,7 @@ before this repository and is not in it.
 | [overload-costs-time](overload-costs-time.md) | pauses in place of held stubs, and dating bytes before they are parsed |
 | [what-a-replica-pays-for](what-a-replica-pays-for.md) | rounds, wakings and open polls in a replica, and what each change gained |
 | [cheaper-ballot-path](cheaper-ballot-path.md) | rounds of stores, cheaper stubs, and what a ballot still costs |
+| [proofs-at-the-boxes](proofs-at-the-boxes.md) | why a gateway checks a proof only after a store has failed |
 | [what-a-surge-costs](what-a-surge-costs.md) | small gains at the boxes, nine trials that gained nothing, and why first stubs bound a surge |
 | [the-two-designs](the-two-designs.md) | the boxes against version 2.1 with the old path deleted, and each workload's verdict |
 | [old-path-tests-ledger](old-path-tests-ledger.md) | the tests of batches, holds and the old voter, and what guards against each harm now |

@@ -84,7 +84,7 @@ func untilDone(ctx context.Context, ballots []*Ballot) (context.Context, context
 // storeOrSplit returns nil if it has seen the ballots to their end in some other way. A box signs for all of a
 // store or for none. So ballots to which different boxes object part ways, and one poll cannot hold up the rest.
 func (l *lane) storeOrSplit(ctx context.Context, ballots []*Ballot, answered func()) *stored {
-	for began := time.Now(); ctx.Err() == nil; sleep.For(ctx, l.cfg.Patience) {
+	for began := time.Now(); ctx.Err() == nil; {
 		if ballots = unsettled(ballots); len(ballots) == 0 {
 			break
 		}
@@ -92,6 +92,8 @@ func (l *lane) storeOrSplit(ctx context.Context, ballots []*Ballot, answered fun
 		switch {
 		case kept != nil || ctx.Err() != nil:
 			return kept
+		case l.dropsFalse(ballots):
+			continue
 		case len(byObjectors) == 0 && l.overdue(l.last.Load().at):
 			l.loseReach(ballots)
 			return nil
@@ -105,6 +107,7 @@ func (l *lane) storeOrSplit(ctx context.Context, ballots []*Ballot, answered fun
 		case l.overdue(began):
 			l.cfg.Source.Drop(ballots, api.Refuse(api.Reason_REASON_UNAVAILABLE, "too few ballot boxes would keep this ballot"))
 		}
+		sleep.For(ctx, l.cfg.Patience)
 	}
 	return nil
 }
