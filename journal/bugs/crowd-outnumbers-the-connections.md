@@ -23,6 +23,15 @@
 | A first try, which by mistake closed nothing if one caller held the whole pool | 2,016 | 4,212 | 6,549 | 9,609 | 11,995 | 118,000 |
 | The fix | 1,722 | 4,262 | 7,467 | 10,799 | 13,206 | 130,000 |
 
-**Cost.** A newcomer can be turned away, and the results of polls that close then [warn](opening-rush-left-no-warning.md). The accept queue still fills, since the goroutine that accepts has no priority.
+**Clients back off too.** After a broken connection a voter waits a random time, whose bound doubles from 1 s to 16 s. It stays at 1 s in the last 30 s. It does in a small poll too, whose voters are no crowd, and would only come back late after a restart. These runs took turns, on nodes with the fix.
 
-**Test.** `internal/net/limit/pool_test.go`.
+| Voters | Receipts after 75 s | Connections |
+|---|--:|--:|
+| of 3.1 | 11,022; 13,079 | 102,000; 123,000 |
+| that back off | 8,233; 12,139; 13,562 | 139,000; 97,000; 83,000 |
+
+So by itself it gains no receipts that this machine's noise lets us see. It saved connections in two runs of three.
+
+**Cost.** In a large poll, voters can come back up to 16 s after their gateways do. A newcomer can be turned away, and the results of polls that close then [warn](opening-rush-left-no-warning.md). The accept queue still fills, since the goroutine that accepts has no priority.
+
+**Test.** `internal/net/limit/pool_test.go`, and `TestVotersWhoAreTurnedAwayTogetherComeBackApartAndEverLessOften`.

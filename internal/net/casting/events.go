@@ -21,7 +21,7 @@ func (p *Policy) Held(name Request, now time.Time) {
 	if !r.open {
 		return
 	}
-	r.held, g.hasRoom, g.unanswered = true, false, 0
+	r.held, g.hasRoom, g.unanswered, g.breaks = true, false, 0, 0
 	p.hear(now)
 	g.silentAt = now.Add(p.silence())
 	g.stubAt = g.silentAt
@@ -58,7 +58,7 @@ func (p *Policy) Ticketed() {
 // Room notes that a stub has ended with the word that its gateway would take the ballot.
 func (p *Policy) Room(gateway int, now time.Time) {
 	if g := &p.gateways[gateway]; g.stub.open {
-		g.hasRoom, g.outOfTouch, g.unanswered = true, false, 0
+		g.hasRoom, g.outOfTouch, g.unanswered, g.breaks = true, false, 0, 0
 		p.end(g, &g.stub)
 		p.hear(now)
 		g.silentAt = now.Add(repeatAfter + p.silence()) // it has nothing to answer until the next stub
@@ -69,7 +69,7 @@ func (p *Policy) Room(gateway int, now time.Time) {
 func (p *Policy) Paused(gateway int, pause time.Duration, now time.Time) {
 	if g := &p.gateways[gateway]; g.stub.open {
 		g.pause = min(max(pause, leastPause), intake.LongestPause)
-		g.stub.open, g.stub.paused, g.hasRoom, g.outOfTouch, g.unanswered = false, true, false, false, 0
+		g.stub.open, g.stub.paused, g.hasRoom, g.outOfTouch, g.unanswered, g.breaks = false, true, false, false, 0, 0
 		g.stubAt, g.silentAt = now.Add(g.pause), now.Add(g.pause+p.silence())
 		if p.hear(g.stubAt); g.stubAt.After(p.backAt) {
 			p.backAt = g.stubAt
@@ -89,6 +89,27 @@ func (p *Policy) Broke(name Request, now time.Time) {
 	if !r.open {
 		return
 	}
+	if p.fail(g, r, now); !g.stub.paused && !g.stub.open {
+		p.backOff(g, now)
+	}
+}
+
+// backOff keeps a crowd that a gateway has turned away from dialling again all at once. A small poll's
+// voters are no crowd, and near the close there is no time to spare, so those wait for a second at most.
+func (p *Policy) backOff(g *gateway, now time.Time) {
+	bound := repeatAfter
+	if p.large {
+		bound = max(bound, min(repeatAfter<<g.breaks, longestWait, p.nearAt.Sub(now)))
+	}
+	g.breaks, p.draw = min(g.breaks+1, mostUnanswered), p.draw*drawStep%Draws
+	wait := time.Duration(bound.Milliseconds()*int64(p.draw)/Draws) * time.Millisecond
+	if wait > 0 && now.Add(wait).After(g.stubAt) {
+		g.stubAt = now.Add(wait)
+	}
+}
+
+// fail ends an open request that has come to nothing.
+func (p *Policy) fail(g *gateway, r *request, now time.Time) {
 	if g.stub.paused { // it has said when to come back
 		r.open = false
 		return
@@ -128,7 +149,7 @@ func (p *Policy) Refused(name Request, reason api.Reason, now time.Time) {
 		g.pause = max(g.pause, longestWait)
 	}
 	if reason.Retryable() {
-		p.Broke(name, now)
+		p.fail(g, r, now)
 		return
 	}
 	p.gateways[name.Gateway], p.refusedAt = gateway{out: true}, now

@@ -79,6 +79,10 @@ func TestStories(t *testing.T) {
 		{vector{Name: "one refuses, and the other is dead", Closes: far}, []conduct{revoked, dead}, ending{"lone Revoked", 4010, 1, 4}},
 		{vector{Name: "one refuses, and the other is full", Closes: far}, []conduct{revoked, fullUntil(6000)}, ending{receipt, 6360, 2, 5}},
 		{vector{Name: "the only one refuses", Closes: far}, []conduct{revoked}, ending{"Revoked", 10, 1, 0}},
+		{vector{Name: "turned away in a large poll", Closes: far, Voters: 5000, Draw: 700}, []conduct{until(60_000, dead, healthy)}, ending{receipt, 73057, 2, 11}},
+		{vector{Name: "turned away in a large poll, as the close comes near", Closes: 50_000, Voters: 5000, Draw: 700}, []conduct{until(25_000, dead, healthy)}, ending{receipt, 25561, 2, 13}},
+		{vector{Name: "turned away in a small poll", Closes: far, Draw: 700}, []conduct{until(20_000, dead, healthy)}, ending{receipt, 20521, 2, 21}},
+		{vector{Name: "turned away again after an answer", Closes: far, Voters: 5000, Draw: 5}, []conduct{until(9000, dead, until(25_000, fullUntil(horizon), until(28_000, dead, healthy)))}, ending{receipt, 28552, 2, 17}},
 		{vector{Name: "all lie", Closes: far}, []conduct{lies, lies}, ending{"AllLied", 20, 1, 1}},
 	} {
 		story.play(story.gateways)
@@ -95,6 +99,26 @@ func TestStories(t *testing.T) {
 	}
 	if recorded, err := os.ReadFile(path); err != nil || !bytes.Equal(recorded, vectors) {
 		t.Errorf("the policy has changed: run with -update, and change README.md and every port of it too (%v)", err)
+	}
+}
+
+func TestVotersWhoAreTurnedAwayTogetherComeBackApartAndEverLessOften(t *testing.T) {
+	const voters = Draws - 1
+	var dials [60]int
+	for draw := 1; draw <= voters; draw++ {
+		v := vector{Closes: 80_000, Voters: 5000, Draw: draw}
+		v.play([]conduct{until(len(dials)*1000, dead, healthy)})
+		for _, turn := range v.Turns {
+			if second := turn.At / 1000; second < len(dials) {
+				dials[second] += len(turn.Stubs)
+			}
+		}
+	}
+	if most := slices.Max(dials[20:35]); most > voters/5 {
+		t.Errorf("%d of %d voters dial in one second", most, voters)
+	}
+	if least := slices.Min(dials[51:]); least < voters*9/10 {
+		t.Errorf("near the close, only %d of %d voters dial in a second", least, voters)
 	}
 }
 
@@ -122,7 +146,7 @@ func TestOneHonestGatewayIsEnough(t *testing.T) {
 		}
 		honest := random.IntN(len(gateways))
 		gateways[honest] = until(random.IntN(2)*random.IntN(2000), dead, fullUntil(random.IntN(2)*random.IntN(20_000)))
-		v := vector{Closes: []int{near, far}[random.IntN(2)], Voters: random.IntN(2 * largePoll)}
+		v := vector{Closes: []int{near, far}[random.IntN(2)], Voters: random.IntN(2 * largePoll), Draw: random.IntN(Draws)}
 		v.play(gateways)
 
 		if e := v.ending(); e.how != "receipt" || e.stubs > len(gateways)*(e.at/1000+3) {

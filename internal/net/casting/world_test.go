@@ -118,6 +118,7 @@ type vector struct {
 	Voters    int    `json:"voters,omitempty"`
 	RoundTrip int    `json:"roundTrip,omitempty"`
 	Upload    int    `json:"upload,omitempty"`
+	Draw      int    `json:"draw,omitempty"`
 	Turns     []turn `json:"turns"`
 }
 
@@ -151,7 +152,7 @@ func (v *vector) play(conducts []conduct) {
 		v.Order = append(v.Order, number)
 	}
 	policy := New(Config{
-		Order: v.Order, Closes: at(v.Closes), Voters: v.Voters,
+		Order: v.Order, Closes: at(v.Closes), Voters: v.Voters, Draw: v.Draw,
 		RoundTrip: time.Duration(v.RoundTrip) * time.Millisecond, Upload: time.Duration(v.Upload) * time.Millisecond,
 	})
 	var coming []pending

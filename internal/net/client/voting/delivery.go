@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -113,6 +114,7 @@ func (d *delivery) run(ctx context.Context) (*api.Receipt, error) {
 		Order:  policy.Order(d.stub.Poll, d.stub.Credential.Serial, d.route.Stripe, len(d.urls)),
 		Closes: d.route.EarliestClose, Voters: int(d.route.Request.Spec().GetMaxVoters()),
 		RoundTrip: link.RoundTrip, Lag: d.client.lags.Usual(time.Now()), Upload: link.Upload, ThinLink: link.IsThin(), Withheld: d.confirmed != nil,
+		Draw: 1 + rand.IntN(policy.Draws-1),
 	})
 	for ctx.Err() == nil {
 		relisted := d.client.Relisted()

@@ -5,7 +5,7 @@ import { asItsFault, asLoneWord, checked, isRetryable, provedRefusal, Refusal } 
 import { drive } from "../drive.js";
 import { call, pause, sendBallot, within } from "../gateways.js";
 import { orderOf } from "../order.js";
-import { Policy } from "./policy.js";
+import { newDraw, Policy } from "./policy.js";
 import { Tickets } from "./tickets.js";
 
 /**
@@ -94,7 +94,7 @@ class Delivery {
     const closes = Math.round(performance.now()) + Number(route.spec.earliestCloseMs ?? route.spec.closesMs) - Date.now();
     const order = orderOf(parcel.voter.poll, parcel.voter.serial, route.stripe, this.#urls.length);
     const own = order.filter((gateway) => route.own?.includes(this.#urls[gateway]));
-    this.#policy = new Policy(order, { own, closes, voters: Number(route.spec.maxVoters ?? 0), roundTrip: network.link.roundTrip, upload: network.link.uploadOf(parcel.ballot?.length ?? 0), isWithheld: parcel.isWithheld || !parcel.ballot });
+    this.#policy = new Policy(order, { own, draw: newDraw(), closes, voters: Number(route.spec.maxVoters ?? 0), roundTrip: network.link.roundTrip, upload: network.link.uploadOf(parcel.ballot?.length ?? 0), isWithheld: parcel.isWithheld || !parcel.ballot });
   }
 
   /** Returns nothing if it is to be begun again, as when the poll's gateways have changed. The word of one that the keepers have dropped counts for nothing. */

@@ -24,6 +24,11 @@ const freelyTried = 4;
 const mostLagging = 5;
 /** Bounds on a pause, which a liar may choose. */
 const [leastPauseMs, longestPauseMs] = [100, 120_000];
+/** Draws are below this prime, and each is drawStep times the last. */
+const [draws, drawStep] = [1009, 623];
+
+/** Returns a policy's first draw. */
+export const newDraw = () => 1 + Math.floor(Math.random() * (draws - 1));
 
 /**
  * @typedef {{gateway: number, isStub: boolean}} Name is that of the latest request of its kind at a gateway.
@@ -48,6 +53,8 @@ class Gateway {
   uploads = 0;
   /** The stubs since it last gave room or a pause, or held anything. */
   unanswered = 0;
+  /** The requests that have broken since then. */
+  breaks = 0;
   hasRoom = false;
   /** The latest that it gave. */
   pause = 0;
@@ -76,6 +83,7 @@ export class Policy {
   #nearAt;
   #isLarge;
   #isWithheld;
+  #draw;
   /** @type {Gateway | undefined} The one whose upload is being waited for. */
   #current;
   #wait = leastWaitMs;
@@ -91,10 +99,12 @@ export class Policy {
 
   /**
    * @param {number[]} order has the poll's gateways as this voter tries them
-   * @param {{closes: number, voters: number, roundTrip: number, upload: number, own?: number[], isWithheld?: boolean}} terms The first two are the poll's earliest close, and the most that it can count.
+   * @param {{closes: number, voters: number, roundTrip: number, upload: number, own?: number[], isWithheld?: boolean, draw?: number}} terms The first two are the poll's earliest close, and the most that it can count.
    * Own has the gateways that its organiser named, which are one witness between them while any is left. Of a ballot that is withheld, only stubs are sent.
+   * Draw spreads the waits after broken connections. With 0 there are none.
    */
-  constructor(order, { closes, voters, roundTrip, upload, own = [], isWithheld = false }) {
+  constructor(order, { closes, voters, roundTrip, upload, own = [], isWithheld = false, draw = 0 }) {
+    this.#draw = draw;
     this.#isWithheld = isWithheld;
     this.#own = own;
     this.#gateways = order.map(() => new Gateway());
@@ -115,7 +125,7 @@ export class Policy {
   held(name, now) {
     const { gateway, request } = this.#find(name);
     if (!request.isOpen) return;
-    [request.isHeld, gateway.hasRoom, gateway.unanswered] = [true, false, 0];
+    [request.isHeld, gateway.hasRoom, gateway.unanswered, gateway.breaks] = [true, false, 0, 0];
     this.#hear(now);
     gateway.stubAt = gateway.silentAt = now + this.#silence;
   }
@@ -148,7 +158,7 @@ export class Policy {
   room(name, now) {
     const { gateway } = this.#find(name);
     if (!gateway.stub.isOpen) return;
-    [gateway.hasRoom, gateway.isOutOfTouch, gateway.unanswered] = [true, false, 0];
+    [gateway.hasRoom, gateway.isOutOfTouch, gateway.unanswered, gateway.breaks] = [true, false, 0, 0];
     this.#end(gateway, gateway.stub);
     this.#hear(now);
     gateway.silentAt = now + repeatAfterMs + this.#silence; // it has nothing to answer until the next stub
@@ -162,7 +172,7 @@ export class Policy {
     const { gateway } = this.#find(name);
     if (!gateway.stub.isOpen) return;
     gateway.pause = Math.min(Math.max(pauseMs, leastPauseMs), longestPauseMs);
-    [gateway.stub.isOpen, gateway.stub.isPaused, gateway.hasRoom, gateway.isOutOfTouch, gateway.unanswered] = [false, true, false, false, 0];
+    [gateway.stub.isOpen, gateway.stub.isPaused, gateway.hasRoom, gateway.isOutOfTouch, gateway.unanswered, gateway.breaks] = [false, true, false, false, 0, 0];
     [gateway.stubAt, gateway.silentAt] = [now + gateway.pause, now + gateway.pause + this.#silence];
     this.#hear(gateway.stubAt);
     this.#backAt = Math.max(this.#backAt, gateway.stubAt);
@@ -188,6 +198,27 @@ export class Policy {
   broke(name, now) {
     const { gateway, request } = this.#find(name);
     if (!request.isOpen) return;
+    this.#fail(gateway, request, now);
+    if (!gateway.stub.isPaused && !gateway.stub.isOpen) this.#backOff(gateway, now);
+  }
+
+  /**
+   * Keeps a crowd that a gateway has turned away from dialling again all at once. A small poll's
+   * voters are no crowd, and near the close there is no time to spare, so those wait for a second at most.
+   * @type {(gateway: Gateway, now: number) => void}
+   */
+  #backOff(gateway, now) {
+    const bound = Math.max(repeatAfterMs, this.#isLarge ? Math.min(repeatAfterMs * 2 ** gateway.breaks, longestWaitMs, this.#nearAt - now) : 0);
+    [gateway.breaks, this.#draw] = [Math.min(gateway.breaks + 1, mostUnanswered), (this.#draw * drawStep) % draws];
+    const wait = Math.floor((bound * this.#draw) / draws);
+    if (wait > 0) gateway.stubAt = Math.max(gateway.stubAt, now + wait);
+  }
+
+  /**
+   * Ends an open request that has come to nothing.
+   * @type {(gateway: Gateway, request: ReturnType<typeof newRequest>, now: number) => void}
+   */
+  #fail(gateway, request, now) {
     request.isOpen = false;
     if (gateway.stub.isPaused) return; // it has said when to come back
     this.#end(gateway, request);
@@ -202,7 +233,7 @@ export class Policy {
     this.#hear(now);
     // Its crowd is too large even to be given pauses.
     if (name.isStub && reason === "Overloaded") gateway.pause = Math.max(gateway.pause, longestWaitMs);
-    if (isRetryable(reason)) return this.broke(name, now);
+    if (isRetryable(reason)) return this.#fail(gateway, request, now);
     this.lied(name);
     this.#refusedAt = now;
     this.#refusals.push({ gateway: name.gateway, reason });
