@@ -120,6 +120,7 @@ These have no test yet:
 
 ## Mended
 
+- [Pages said what was no longer so, or stood in a voter's way](pages-untruths-and-obstacles.md)
 - [A meeting's screens and rules disagreed: set aside, the quorum, an extension](set-aside-quorum-and-extension.md)
 - [One poll's opening rush shut out others' voters, with no warning](opening-rush-left-no-warning.md)
 - [A crowd that outnumbered the connections stopped receipts](crowd-outnumbers-the-connections.md)

@@ -33,6 +33,7 @@ func TestALockedResultShowsOnlyInTheConsoleUntilItIsReleased(t *testing.T) {
 			t.Fatalf("a page shows the result: %s", page.text("body"))
 		}
 	}
+	wantAll(t, explorer.text(".timeline"), "Counted, and locked")
 	o.await("#meeting", "Locked until released")
 	o.click("#meeting table a")
 	o.await("#answers", "Carried")

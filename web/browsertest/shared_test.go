@@ -62,6 +62,18 @@ func TestASharedPhoneSaysWhoseVoteItIs(t *testing.T) {
 		})
 	}
 
+	t.Run("Back to the receipt of a single poll", func(t *testing.T) {
+		m := n.convene(t, 4)
+		_, links, err := m.chair.Create(t.Context(), m.Treasury, changeableLunch(m.members))
+		must(t, err)
+		path := func(member int) string { return links[member][strings.Index(links[member], organising.VotePath):] }
+		page := b.incognito(t, "").open(t, phone, organising.NamedLink(own+path(0), "Gus"))
+		page.wantReceipt("counted", page.castOption(0))
+		page.follow(other + path(1))
+		evaluate[int](page, `setTimeout(() => history.back())`)
+		page.await("main[data-screen=earlier]:not(:has(#code, #change-vote)) .holder", "Gus")
+	})
+
 	t.Run("the next motion, on a phone that two have used", func(t *testing.T) {
 		m, line := n.convene(t, 4), b.newDevice(t, own)
 		first := m.move(library.Poll{Title: "Paint it red"})

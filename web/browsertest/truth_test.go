@@ -11,6 +11,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
+	"github.com/quorumglass/quorumglass/api"
 	library "github.com/quorumglass/quorumglass/client"
 )
 
@@ -36,6 +37,10 @@ func TestPagesThatAreLeftOpenStayTrue(t *testing.T) {
 	_, err = m.chair.ChangeLast(t.Context(), library.Ballot{Link: links[0], Answers: [][]int{{1}}, Code: receipt.text("#code")})
 	must(t, err)
 	receipt.await("main[data-screen=replaced] #change-vote", "")
+
+	line := b.newDevice(t, m.gateway)
+	line.set("GetJob", tamperWithJob(func(r *api.GetJobResponse) { r.Job.Turnout = &api.Turnout{Ballots: 5} })) // as spare passes can make it
+	line.open(phone, fmt.Sprint("/results/", poll)).await("main", "5 of 5 have voted")
 
 	form.await(".dock", "You have not voted yet")
 	_, err = m.chair.Cast(t.Context(), library.Ballot{Link: links[1], Answers: [][]int{{0}}, Code: code})

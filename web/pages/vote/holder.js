@@ -10,6 +10,17 @@ import { forgetPass, SeenLinks } from "./storage.js";
 
 const longestName = 60;
 
+/** @param {number} serial */
+const numberOf = (serial) => say("holder.number", { serial: String(serial) });
+/** @type {(name: string, serial: number) => HTMLElement} */
+const namedBanner = (name, serial) => h("p.holder", h("strong", quoted(name)), " · ", numberOf(serial));
+
+/** For a page that has no pass, such as a receipt that is loaded again. @type {(network: Network, voter: Pick<Voter, "poll" | "serial">) => void} */
+export function showKnownName(network, { poll, serial }) {
+  const { name } = new SeenLinks(network, poll, serial).read();
+  if (name) setBanner(() => namedBanner(name, serial));
+}
+
 export class Holder {
   #serial;
   #seen;
@@ -35,13 +46,9 @@ export class Holder {
 
   /** A page cannot know of links that were opened at another gateway's site, so anybody may give a name. @param {boolean} isBrief */
   #banner(isBrief) {
-    if (this.#name) return h("p.holder", h("strong", quoted(this.#name)), " · ", this.#number());
+    if (this.#name) return namedBanner(this.#name, this.#serial);
     const onclick = () => cover(() => this.#askForName(true));
-    return h("p.holder", h("strong", this.#number()), this.#isStanding && !isBrief && h("button", { id: "add-name", onclick }, say("holder.addName")));
-  }
-
-  #number() {
-    return say("holder.number", { serial: String(this.#serial) });
+    return h("p.holder", h("strong", numberOf(this.#serial)), this.#isStanding && !isBrief && h("button", { id: "add-name", onclick }, say("holder.addName")));
   }
 
   /** For a standing link, which stays in the page from one poll to the next. @param {boolean} isJustOpened */
@@ -70,7 +77,7 @@ export class Holder {
       return [
         { heading: say("who"), lead: say("who.text") },
         !this.#name && notice("warn", say("who.unnamed"), openedMs && say("who.opened", { date: sayDate(openedMs) })),
-        h(this.#name ? "button.primary" : "button.wide", { id: "it-is-me", onclick }, h("span", say("who.me"), " ", this.#name ? quoted(this.#name) : this.#number())),
+        h(this.#name ? "button.primary" : "button.wide", { id: "it-is-me", onclick }, h("span", say("who.me"), " ", this.#name ? quoted(this.#name) : numberOf(this.#serial))),
         notice("plain", say("who.other"), say("who.other.text")),
         h("button.wide", { id: "leave", onclick: () => this.leave() }, say("who.leave")),
       ];

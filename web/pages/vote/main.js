@@ -3,7 +3,7 @@ import { dropStrayTaps } from "../common/taps.js";
 import { Booth } from "./booth.js";
 import { isShowing, startFrame } from "./frame.js";
 import { Hall } from "./hall.js";
-import { Holder } from "./holder.js";
+import { Holder, showKnownName } from "./holder.js";
 import { preview } from "./preview.js";
 import * as screens from "./screens.js";
 import { addressOf, Drawer, forgetPass, readAddress, rememberLink, stateAt, voterInAddress } from "./storage.js";
@@ -32,6 +32,7 @@ async function start() {
   const cameBack = loaded?.type === "back_forward";
   const isRevisited = cameBack || history.state?.isRevisited;
   history.replaceState({ ...stateAt(history.state?.step), isRevisited }, "", addressOf(named));
+  showKnownName(network, named);
   // The tab's pass may be for another voter than the one being looked up, or for another roll.
   if (!holder || holder.serial !== named.serial) return new Booth(network, named, null, { isRevisited }).enter();
   // The form does not wait for the prover. But it is fetched now, while this gateway is known to be up.
