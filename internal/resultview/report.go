@@ -85,5 +85,5 @@ func (q QuestionResult) reportStages() map[string]any {
 	if q.rule.Kind != question.STV {
 		return nil
 	}
-	return map[string]any{"Steps": q.stages.steps(), "Tables": q.stages.tables()}
+	return map[string]any{"Steps": q.stages.numberedSteps(), "Tables": q.stages.tables()}
 }

@@ -40,7 +40,14 @@ func (t StageTable) steps() []string {
 		if len(stage.Elected) > 0 {
 			steps[i] += ". Elected: " + t.names(stage.Elected...)
 		}
-		steps[i] = fmt.Sprintf("Stage %d: %s", i+1, steps[i])
+	}
+	return steps
+}
+
+func (t StageTable) numberedSteps() []string {
+	steps := t.steps()
+	for i, step := range steps {
+		steps[i] = fmt.Sprintf("Stage %d: %s", i+1, step)
 	}
 	return steps
 }
@@ -66,7 +73,7 @@ func (t StageTable) tables() (tables [][][]string) {
 }
 
 func (t StageTable) WriteText(w io.Writer) {
-	for _, step := range t.steps() {
+	for _, step := range t.numberedSteps() {
 		fmt.Fprintln(w, step)
 	}
 	for _, rows := range t.tables() {
