@@ -328,7 +328,12 @@ func (w *world) testWrites(t *testing.T) {
 	})
 	w.caught(t, claim, func(c *client.Client) error { return organising.New(c).Cancel(ctx, w.Treasury, id) })
 	must(0, organising.New(w.client).Cancel(ctx, w.Treasury, id))
-	for _, err := range []error{second(voting.New(w.client).Open(ctx, id)), second(observing.New(w.client).Result(ctx, id))} {
+	// A gateway opens a poll from its own copy, which may be a moment behind the log.
+	open := func() error { return second(voting.New(w.client).Open(ctx, id)) }
+	for giveUp := time.Now().Add(soon); open() == nil && time.Now().Before(giveUp); {
+		time.Sleep(50 * time.Millisecond)
+	}
+	for _, err := range []error{open(), second(observing.New(w.client).Result(ctx, id))} {
 		if failed, ok := errors.AsType[*client.FailedError](err); !ok || failed.Job.Final.Failure != api.Failure_FAILURE_CANCELLED {
 			t.Errorf("got %v, want a cancelled poll", err)
 		}

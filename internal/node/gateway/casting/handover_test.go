@@ -18,8 +18,13 @@ import (
 // voteInAPause has a new voter come 5 s before a close that falls between a handover and its era's first checkpoint.
 func voteInAPause(r *rig, knowsOfEra bool, vote func(context.Context, *voting.Client, *poll) error) (*api.Sealed, error) {
 	h := r.PrepareHandover(3)
-	p, newcomer := r.poll(18*time.Second), h.Newcomers[0].Host
+	p := r.poll(18 * time.Second)
 	r.cast(0, p.ballot(1)).receipt()
+	return p.voteInThePauseOf(h, knowsOfEra, vote)
+}
+
+func (p *poll) voteInThePauseOf(h *bubble.Handover, knowsOfEra bool, vote func(context.Context, *voting.Client, *poll) error) (*api.Sealed, error) {
+	r, newcomer := p.r, h.Newcomers[0].Host
 	p.at(-15 * time.Second)
 	newcomer.Shun(r.Replicas[0].Host, r.Replicas[1].Host) // the gate hears from every member before it opens
 	h.Begin()
@@ -77,6 +82,16 @@ func TestAVoterWhoKnowsOfAHandoverIsCountedInItsPause(t *testing.T) {
 			return err
 		})
 		if err != nil {
+			r.t.Error(err)
+		}
+	})
+}
+
+func TestAStandingLinkGetsItsTicketInAHandoversPause(t *testing.T) {
+	run(t, bubble.Config{}, func(r *rig) {
+		h := r.PrepareHandover(3)
+		p := r.motion(r.standingRoll(), 18*time.Second)
+		if _, err := p.voteInThePauseOf(h, true, func(_ context.Context, c *voting.Client, p *poll) error { return p.voteByLink(c.Client) }); err != nil {
 			r.t.Error(err)
 		}
 	})
