@@ -12,7 +12,7 @@ import (
 // openWeighted makes a poll in which the last five members weigh 100, and the others 1.
 func (c *club) openWeighted() (poll uint64, list []client.Voter) {
 	list = append(make([]client.Voter, members-5), slices.Repeat([]client.Voter{{Weight: 100}}, 5)...)
-	motion := client.Poll{Questions: []client.Question{{Text: "Sell", Kind: client.Motion}}, Voters: list, Closes: time.Now().Add(time.Hour), Committee: 3}
+	motion := client.Poll{Questions: []client.Question{{Text: "Sell", Kind: client.Motion}}, Voters: list, Closes: time.Now().Add(time.Hour), Committee: 3, VotesMayShow: true}
 	return must(c.roll.Create(c.Context(), motion)), list
 }
 
@@ -29,7 +29,7 @@ func TestNoLinkIsHeavierThanAnOpenPollWasToldOf(t *testing.T) {
 		want(1, true)
 		want(100, false)
 		list[0].Weight = 100
-		must(0, c.roll.Enlarge(c.Context(), client.Members{Voters: list}))
+		must(0, c.roll.Enlarge(c.Context(), client.Members{Voters: list, VotesMayShow: true}))
 		want(100, true)
 		want(900, false)
 
@@ -62,8 +62,8 @@ func TestASecondPollFreesNoWeightThatMayHaveVotedInTheFirst(t *testing.T) {
 	inClub(t, func(t *testing.T, c *club) {
 		c.openWeighted()
 		list := append(slices.Repeat([]client.Voter{{Weight: 150}}, 5), make([]client.Voter, members-5)...) // which by itself would fit
-		must(c.roll.Create(c.Context(), client.Poll{Questions: []client.Question{{Text: "Buy", Kind: client.Motion}}, Voters: list, Closes: time.Now().Add(time.Hour), Committee: 3}))
-		if err := c.roll.Enlarge(c.Context(), client.Members{Voters: list}); client.Reason(err) != "InvalidJob" {
+		must(c.roll.Create(c.Context(), client.Poll{Questions: []client.Question{{Text: "Buy", Kind: client.Motion}}, Voters: list, Closes: time.Now().Add(time.Hour), Committee: 3, VotesMayShow: true}))
+		if err := c.roll.Enlarge(c.Context(), client.Members{Voters: list, VotesMayShow: true}); client.Reason(err) != "InvalidJob" {
 			t.Errorf("the list gets %v", err)
 		}
 	})

@@ -95,7 +95,7 @@ func TestNobodyJoinsWhomAnOpenPollWouldNotCountInFull(t *testing.T) {
 			for i := range joiners {
 				list[members+i].Weight = weight
 			}
-			if err := c.roll.Enlarge(c.Context(), client.Members{Voters: list}); client.Reason(err) != want || (want == "" && err != nil) {
+			if err := c.roll.Enlarge(c.Context(), client.Members{Voters: list, VotesMayShow: true}); client.Reason(err) != want || (want == "" && err != nil) {
 				t.Errorf("%d of weight %d get %v", joiners, weight, err)
 			}
 		}
@@ -173,16 +173,16 @@ func TestNoNewWeightIsAdmittedThatAnOpenPollWouldNotCountInFull(t *testing.T) {
 	inClub(t, func(t *testing.T, c *club) {
 		list := make([]client.Voter, members)
 		for _, weight := range []uint64{2, 200} { // in a poll with no weights, and then in one with too little room
-			poll := must(c.roll.Create(c.Context(), client.Poll{Questions: []client.Question{{Text: "Adopt", Kind: client.Motion}}, Voters: list, Closes: time.Now().Add(time.Hour), Committee: 3}))
+			poll := must(c.roll.Create(c.Context(), client.Poll{Questions: []client.Question{{Text: "Adopt", Kind: client.Motion}}, Voters: list, Closes: time.Now().Add(time.Hour), Committee: 3, VotesMayShow: true}))
 			for place := range uint32(5) {
 				list[place].Weight = weight
 				must(0, c.roll.Replace(c.Context(), place))
 			}
-			if err := c.roll.Enlarge(c.Context(), client.Members{Voters: list}); client.Reason(err) != "InvalidJob" {
+			if err := c.roll.Enlarge(c.Context(), client.Members{Voters: list, VotesMayShow: true}); client.Reason(err) != "InvalidJob" {
 				t.Errorf("the weight %d gets %v", weight, err)
 			}
 			must(0, c.program.Cancel(c.Context(), c.Treasury, poll))
-			must(0, c.roll.Enlarge(c.Context(), client.Members{Voters: list}))
+			must(0, c.roll.Enlarge(c.Context(), client.Members{Voters: list, VotesMayShow: true}))
 		}
 	})
 }

@@ -119,8 +119,8 @@ type Poll struct {
 	// Locked keeps the result for [Network.PrivateResult] until [Network.Release]. It is off because voters
 	// can then check no result unless the organiser lets them; set it for an embargo (journal/locked-results.md).
 	Locked bool
-	// VotesMayShow admits a weight that fewer than five voters of a group have. It is off because weights are
-	// public, so the totals may show how those voters voted; set it if the poll's rules need such weights
+	// VotesMayShow admits unequal weights. It is off because weights are
+	// public, so the totals may show how somebody voted; set it if the poll's rules need such weights
 	// (journal/safe-defaults.md).
 	VotesMayShow bool
 }
@@ -197,7 +197,7 @@ func checkVoters(voters []Voter, spec *api.JobSpec, votesMayShow bool) error {
 		}
 	}
 	if err := organising.RefuseExposed(crowdsOf(voters, spec).Exposed()); err != nil && !votesMayShow {
-		return api.Refuse(api.Reason_REASON_INVALID_JOB, "%v; round the weights, or set VotesMayShow", err)
+		return api.Refuse(api.Reason_REASON_INVALID_JOB, "%v; make them equal, or set VotesMayShow", err)
 	}
 	return nil
 }

@@ -26,8 +26,9 @@ type Roll struct {
 	// byPlace says that the caller's voter numbers are places in the roll.
 	byPlace bool
 	// crowds and their weight are zero until [Roll.WithVoters].
-	crowds organising.Crowds
-	weight uint64
+	crowds       organising.Crowds
+	weight       uint64
+	votesMayShow bool
 	// generations has those of the passes that the command has replaced, by public number.
 	generations map[uint32]uint32
 }
@@ -76,12 +77,19 @@ func (n *Network) rollAsMade(ctx context.Context, key ed25519.PrivateKey, poll u
 }
 
 // WithVoters returns a Roll that can add voters to a weighted poll. List everybody who is to have a link, old and new.
-// It then refuses a newcomer for whom there is no room, or whose weight is rare enough to give their vote away; see [Poll.VotesMayShow].
+// It then refuses a newcomer for whom there is no room, and unequal weights without [Poll.VotesMayShow] or [Roll.WithVotesMayShow].
 func (r *Roll) WithVoters(voters []Voter) *Roll {
 	knowing := *r
 	knowing.crowds = crowdsOf(voters, r.job.Spec())
 	knowing.weight = knowing.crowds.Size().Weight
 	return &knowing
+}
+
+// WithVotesMayShow returns a Roll that admits unequal weights to a poll that was made without [Poll.VotesMayShow].
+func (r *Roll) WithVotesMayShow() *Roll {
+	consenting := *r
+	consenting.votesMayShow = true
+	return &consenting
 }
 
 // checkNewcomer does for an added voter what [Network.Create] did for the first. Version 2's polls never had that check.
@@ -92,11 +100,11 @@ func (r *Roll) checkNewcomer(voter Voter) error {
 	case spec.GetVotesMayShow() || spec.GetVersion() == 0 || (weight == one && spec.GetMaxWeight() == one*uint64(spec.GetMaxVoters())):
 		return nil
 	case r.crowds == nil:
-		return errors.New("weights are public, and a rare one may show a vote: to add a voter, list the whole roll with WithVoters")
+		return errors.New("weights are public, and unequal ones may show a vote: to add a voter, list the whole roll with WithVoters")
 	case r.crowds[organising.Crowd{Group: voter.Group, Weight: weight}] == 0:
 		return errors.New("the new voter is not among those given to WithVoters")
-	case r.crowds.IsWeighted() && r.crowds[organising.Crowd{Group: voter.Group, Weight: weight}] < organising.LeastHolders:
-		return organising.RefuseExposed(1)
+	case r.crowds.IsWeighted() && !r.votesMayShow:
+		return fmt.Errorf("%w; make them equal, or accept that with WithVotesMayShow", organising.RefuseExposed(r.crowds.Exposed()))
 	}
 	return nil
 }

@@ -54,19 +54,26 @@ func TestAPollHasItsOwnRegistrarAndShuffledNumbers(t *testing.T) {
 	}
 }
 
-func TestAnAddedVoterMayNotHaveARareWeight(t *testing.T) {
+func TestUnequalWeightsTakeConsentAtTheLaunchAndLater(t *testing.T) {
 	t.Parallel()
 	running := devnettest.Start(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
 	network, err := client.Connect(running.GenesisPath, running.GatewayURLs()...)
 	if err != nil {
 		t.Fatal(err)
 	}
-	common, rare, heavy := client.Voter{Weight: 2}, client.Voter{Weight: 5}, client.Voter{Weight: 10}
-	first := slices.Repeat([]client.Voter{common, heavy}, 5)
+	common, rare, heavy := client.Voter{Weight: 5}, client.Voter{Weight: 2}, client.Voter{Weight: 10}
+	poll := client.Poll{
+		Questions: []client.Question{{Options: []string{"a", "b"}}}, Voters: slices.Repeat([]client.Voter{common, heavy}, 5), Closes: time.Now().Add(time.Hour), Committee: 3,
+	}
+	_, _, ofPoll := network.Create(t.Context(), running.Treasury, poll)
+	_, ofRoll := network.CreateRoll(t.Context(), running.Treasury, client.Members{Voters: poll.Voters})
+	if client.Reason(ofPoll) != "InvalidJob" || client.Reason(ofRoll) != "InvalidJob" {
+		t.Errorf("five holders of each weight give %v for a poll, and %v for a roll", ofPoll, ofRoll)
+	}
+	first := slices.Repeat([]client.Voter{common}, 10)
 	for _, mayShow := range []bool{false, true} {
-		number, _, err := network.Create(t.Context(), running.Treasury, client.Poll{
-			Questions: []client.Question{{Options: []string{"a", "b"}}}, Voters: first, Closes: time.Now().Add(time.Hour), Committee: 3, VotesMayShow: mayShow,
-		})
+		poll.Voters, poll.VotesMayShow = first, mayShow
+		number, _, err := network.Create(t.Context(), running.Treasury, poll)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -85,6 +92,7 @@ func TestAnAddedVoterMayNotHaveARareWeight(t *testing.T) {
 			"with no list":    {roll, common, false},
 			"off the list":    {roll.WithVoters(first), rare, false},
 			"a rare weight":   {roll.WithVoters(append(slices.Clip(first), rare)), rare, false},
+			"with consent":    {roll.WithVoters(append(slices.Clip(first), rare)).WithVotesMayShow(), rare, true},
 			"a common weight": {roll.WithVoters(append(slices.Clip(first), common)), common, true},
 		} {
 			if _, _, err := test.roll.Link(10, test.voter); (err == nil) != (test.safe || mayShow) {

@@ -17,6 +17,12 @@ These are defaults of the tools. The ledger's rules are as they were, and an exp
 Latecomers are held to the same rule, unless the roll has rare weights already. The Go library checks `Poll.Voters`. The JavaScript one never saw a roll, so it asks for one if the cap on weight leaves room for weights.
 Neither keeps a list of voters, so neither can check a pass that is issued later.
 
+### Five holders were no guard
+
+In version 3.1, with every default, five holders of 1,000 and twenty of 10 were accepted with no word on secrecy. One of the five voted, with twelve of the rest. The result was For 80 and Against 1,040, which shows that vote. The rule counted the roll, but only those who vote hide each other, and nobody knows at the launch who will.
+
+A larger number only moves the case. Withholding a result whose ballots have a rare weight would let one abstention veto a poll, and no count can hide a voter who decides it. So version 4 deletes the rule: unequal weights always take `votes-may-show`, and so does adding a member, or a new weight, to a roll that then has them. A poll whose request says so does not ask again. The libraries had no way to consent for a latecomer, so they got one, or a weighted poll that 3.1 had opened could admit nobody.
+
 ## Telling the voter
 
 The first two editions' request has no field for the organiser's choice.

@@ -154,7 +154,7 @@ func settledRoll(tx *store.Tables, p *Poll) (*Import, error) {
 		return nil, problemf("The voters' file can be read in more than one way. %s Decide that under Voters.", sentence(in.Doubts[0].String()))
 	}
 	if err := p.Plan.CheckWeights(in.roll); err != nil {
-		return nil, problemf("%s Under Voters, round the weights, or accept that votes may show.", sentence(err.Error()))
+		return nil, problemf("%s Under Voters, accept that votes may show, or choose no column of weights.", sentence(err.Error()))
 	}
 	return in, nil
 }

@@ -134,7 +134,7 @@ func TestAChairRunsAMeeting(t *testing.T) {
 	o.click("#voter-4", "#terms")
 	o.fill("terms-weight", "2")
 	o.click("#change-terms")
-	o.await("dialog", "fewer than five in this voter's group")
+	o.await("dialog", "these would be unequal")
 	o.click("#close", "#tab-meeting", "#open-0")
 	o.await("dialog", "Three quarters")
 	o.click("#confirm")

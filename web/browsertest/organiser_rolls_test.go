@@ -24,7 +24,13 @@ func TestTheModuleKeepsItsRollsRight(t *testing.T) {
 	run("a weight that nobody checked", `const poll = await organiser.poll(1);
 		assert.throws(() => poll.issue(0, { weight: 3 }), /weights are public/);`)
 	run("latecomers", `const voters = [...list(5, 20), ...list(5, 10)];
-		const poll = await organiser.createPoll({ ...plan, voters });
+		await assert.rejects(organiser.createPoll({ ...plan, voters }), /set votesMayShow/);
+		await assert.rejects(organiser.createRoll({ voters }), /set votesMayShow/);
+		const equal = await organiser.createPoll({ ...plan, voters: list(10, 20) });
+		const lighter = (options) => equal.withVoters([...list(10, 20), { weight: 10 }], options).issue(10, { weight: 10 });
+		assert.throws(() => lighter(), /set votesMayShow/);
+		lighter({ votesMayShow: true });
+		const poll = await organiser.createPoll({ ...plan, voters, votesMayShow: true });
 		const add = (weight) => poll.withVoters([...voters, { weight }]).issue(10, { weight });
 		add(10);
 		assert.throws(() => add(20), /room for a weight of 165/);`)
@@ -32,12 +38,13 @@ func TestTheModuleKeepsItsRollsRight(t *testing.T) {
 		await roll.revoke(0);
 		const { id } = await roll.createPoll({ ...plan, voters: list(10) });
 		await roll.revoke(1);
-		await assert.rejects(roll.enlarge({ voters: [...list(10), ...list(5, 3)] }), /as 1 whatever/);
+		await assert.rejects(roll.enlarge({ voters: [...list(10), ...list(5, 3)], votesMayShow: true }), /as 1 whatever/);
 		await roll.enlarge({ voters: list(30) });
 		await assert.rejects(roll.enlarge({ voters: list(31) }), /no room/);
 		await organiser.cancel(id);
 		await roll.createPoll({ ...plan, voters: list(30), maxWeight: 100 });
-		await roll.enlarge({ voters: [...list(30), ...list(5, 3)] });`)
+		await assert.rejects(roll.enlarge({ voters: [...list(30), ...list(5, 3)] }), /set votesMayShow/);
+		await roll.enlarge({ voters: [...list(30), ...list(5, 3)], votesMayShow: true });`)
 	run("a link that fails after a write", `const roll = await newRoll(list(10));
 		const generation = () => readPass(roll.issue(0).pass).generation;
 		const replaceUntil = (method) => {

@@ -141,7 +141,7 @@ func TestMembersOfAStandingRollSignIn(t *testing.T) {
 	}
 	must(t, os.WriteFile(filepath.Join(dir, "club.csv"), list, 0o600))
 	run("key new registrar.key")
-	run("roll create club.csv --registrar registrar.key")
+	run("roll create club.csv --votes-may-show --registrar registrar.key")
 	register, err := filepath.Glob(filepath.Join(dir, "*.sqlite"))
 	must(t, err)
 	e := n.startSignin(t, startBrowser(t), "--roll-id", "1", "--register", register[0], "--registrar", filepath.Join(dir, "registrar.key"))

@@ -41,7 +41,7 @@ func TestEverybodyIsToldThatWeightsMayShowVotes(t *testing.T) {
 	o.fill("cell-3-3", "South")
 	o.await("#import", "no row needs mending")
 	o.fill("column-weight", "2")
-	o.await("#import", "the totals may show how 3 voters voted")
+	o.await("#import", "the totals may show how somebody voted")
 	o.inspect("console-weights")
 	if said := o.text("#import"); strings.Contains(said, "Next: launch") || strings.Contains(said, "may be weights") {
 		t.Errorf("with the weights chosen and not accepted, the page says %q", said)

@@ -122,10 +122,10 @@ export interface Plan {
   weightDecimals?: number;
   /**
    * The roll's weights and groups, which are only checked, and not sent. If maxWeight is above maxVoters, the plan is
-   * refused without them. It is refused too if they differ, and fewer than five voters of a group have some weight.
+   * refused without them. It is refused too if their weights are unequal.
    */
   voters?: Terms[];
-  /** Does without that check. Weights are public, so the totals may then show how those with rare ones voted. */
+  /** Does without that check. Weights are public, so the totals may then show how somebody voted. */
   votesMayShow?: boolean;
   /** With fewer ballots, nothing is decrypted. By default ten, or half of a roll under 20 but at least 3, or a twentieth of one over 200 up to 100. */
   minBallots?: number;
@@ -205,8 +205,8 @@ export interface Issuer {
    * however many passes it has. The second link, if the poll has another gateway, is for when the first is down.
    */
   issue(serial: number, terms?: Terms): { pass: string; link: string; secondLink?: string };
-  /** In a weighted poll, `issue` gives out a spare number only through this, unless votes may show. List everybody, old and new: it refuses a weight that few of them share, or for which the poll has no room. */
-  withVoters(voters: Terms[]): Issuer;
+  /** In a weighted poll, `issue` gives out a spare number only through this, unless votes may show. List everybody, old and new: it refuses a weight for which the poll has no room, and unequal weights without votesMayShow. */
+  withVoters(voters: Terms[], options?: Pick<Plan, "votesMayShow">): Issuer;
   /** Withdraws a voter number, in public and for good. If it has voted, the reason is AlreadyVoted. Its voter can then have a spare one. */
   revoke(serial: number, options?: Retrying): Promise<void>;
   /** Says how many voters there now are, for the public turnout. */

@@ -295,7 +295,7 @@ function leastFeeOf({ seat_fee: seatFee, voter_fee: voterFee }, { committee, max
  */
 function checkWeights({ rollSize, maxVoters, maxWeight }, voters) {
   if (!voters && !showsWeights({ rollSize, maxVoters, maxWeight })) return;
-  if (voters?.length !== Number(rollSize)) throw new RangeError("weights are public, and rare ones may show votes: list the whole roll as voters, or set votesMayShow");
+  if (voters?.length !== Number(rollSize)) throw new RangeError("weights are public, and unequal ones may show votes: list the whole roll as voters, or set votesMayShow");
   checkCrowds(voters);
 }
 

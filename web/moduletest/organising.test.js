@@ -29,7 +29,7 @@ test("no new weight is admitted that an open poll would not count in full", asyn
   const known = { id: 1, size: 15, firstSize: 15, generations: replaced, raisedAt: replaced };
   const rollWith = (spec) => new StandingRoll({ registrar: secret, book: { known, change: (plan) => plan(known) }, openPolls: async () => [{ id: 2, spec }] });
   for (let place = 0; place < 5; place++) replaced.set(rollWith().numberOf(place), 1);
-  const enlarge = (spec) => rollWith({ maxVoters: 35, ...spec }).enlarge({ voters: listOf(15, 200) });
+  const enlarge = (spec) => rollWith({ maxVoters: 35, ...spec }).enlarge({ voters: listOf(15, 200), votesMayShow: true });
   await assert.rejects(enlarge({ maxWeight: 35, unweighted: true }), /as 1/);
   await assert.rejects(enlarge({ maxWeight: 1009 }), /no room/);
   await enlarge({ maxWeight: 1010 });
@@ -59,11 +59,11 @@ test("no link is heavier than an open poll was told of", async () => {
   roll.issue(9);
   voters[9].weight = 100;
   assert.throws(() => roll.issue(9, voters[9]), /enlarge/);
-  await roll.enlarge({ voters });
+  await roll.enlarge({ voters, votesMayShow: true });
   roll.issue(9, voters[9]);
-  await assert.rejects(roll.enlarge({ voters: voters.toReversed() }), /no room/);
+  await assert.rejects(roll.enlarge({ voters: voters.toReversed(), votesMayShow: true }), /no room/);
   await roll.signPoll({ voters: voters.toReversed(), closesMs });
-  await assert.rejects(roll.enlarge({ voters: voters.toReversed() }), /no room/);
+  await assert.rejects(roll.enlarge({ voters: voters.toReversed(), votesMayShow: true }), /no room/);
   assert.throws(() => roll.issue(9, { weight: 900 }), /enlarge/);
   open.pop();
   await roll.replace(9);

@@ -298,18 +298,16 @@ func (cr *creation) check(g *client.Genesis, spec *api.JobSpec) error {
 
 func (cr *creation) checkWeights(list rollView) error {
 	if cr.electorate == nil {
-		return explainExposed(cr.plan.CheckWeights(list.Roll), roundWeights)
+		return explainExposed(cr.plan.CheckWeights(list.Roll))
 	}
-	return explainExposed(cr.plan.CheckWeightsOn(*cr.electorate), `"roll update", or --weight-column none`)
+	return explainExposed(cr.plan.CheckWeightsOn(*cr.electorate))
 }
 
-const roundWeights = "--round-weights 1"
-
-func explainExposed(err error, remedy string) error {
+func explainExposed(err error) error {
 	if err == nil {
 		return nil
 	}
-	return command.WithHint(command.UsageError{Err: err}, "make the weights alike, as with %s; or give --votes-may-show, and the voting page tells the voters", remedy)
+	return command.WithHint(command.UsageError{Err: err}, "give --votes-may-show, and the voting page tells the voters; or --weight-column none, and each has one vote")
 }
 
 // quote says what a poll will cost, and returns a spec that pays no more.

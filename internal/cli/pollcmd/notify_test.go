@@ -8,13 +8,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quorumglass/quorumglass/internal/cli/clitest"
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/lab/callbacktest"
 )
 
 func TestAPollsFileNamesItsCallback(t *testing.T) {
-	s := clitest.NewThirdEdition(t)
+	s := newClubShell(t)
 	calls := make(chan string, 2)
 	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)

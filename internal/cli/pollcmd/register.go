@@ -108,7 +108,7 @@ var obstacleWords = map[rollchange.Obstacle]struct{ what, hint string }{
 	rollchange.AddressTaken:    {"{voter} is another voter's address, so the pass was not revoked", ""},
 	rollchange.InNoGroup:       {"{voter} is in none of the poll's groups", "give --group, or a roll whose group column has one of: {groups}"},
 	rollchange.TooHeavy:        {"poll {poll} has room for only {count} more in weight: with these passes, whoever voted last would be turned away", ""},
-	rollchange.Exposed:         {"weights are public, so the totals may show how these voters voted: fewer than five in their group would have their weight", "give them a weight that others have, or give --votes-may-show"},
+	rollchange.Exposed:         {"weights are public, and these would be unequal, so the totals may show how somebody voted", "give --votes-may-show to accept that"},
 	rollchange.NotListed:       {`{file} does not list "{voter}"`, "give the voter's number, or their address if the roll has one"},
 	rollchange.TooManyRecalled: {"{file} lacks only {voters}", ""},
 	rollchange.NothingToRecall: {"{file} lacks no replacement of voter number {number}'s pass, so there is none to recall", ""},

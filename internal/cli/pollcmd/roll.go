@@ -66,8 +66,8 @@ func (r *rollSource) addColumnFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&r.WeightColumn, "weight-column", "", "its `column` of weights")
 	flags.StringArrayVar((*[]string)(&r.GroupColumns), "group-column", nil, "its `column` of groups, by which results are given too; repeat it for each breakdown")
 	flags.Var(&r.WeightDecimals, "weight-decimals", "round each weight to so many `decimals`, up to 6 (default as they are written)")
-	// Hides voters among others of the same weight. Off, because it changes the weights. Turn it on if "roll
-	// check" finds weights that nobody else has, and the poll's rules allow it. Not measured, and no journal
+	// Hides voters among others of the same weight. Off, because it changes the weights. Turn it on if
+	// few have each weight, and the poll's rules allow it. Not measured, and no journal
 	// entry.
 	flags.Uint8Var(&r.RoundWeights, "round-weights", 0, "round each weight to so many significant `digits`, which makes voters harder to tell apart")
 	// Reads a roll that has no headings; there is no gain to measure. Off, because a heading would get a vote.
@@ -89,8 +89,8 @@ func (r *rollSource) addColumnFlags(flags *pflag.FlagSet) {
 
 func addVotesMayShowFlag(flags *pflag.FlagSet, given *bool) {
 	// Admits weights as they are. Off, because 16 votes of 16 were read from such a poll's public data. Turn it on
-	// if the poll's rules need exact weights, and allow open votes (journal/safe-defaults.md).
-	flags.BoolVar(given, "votes-may-show", false, "admit weights that fewer than five of a group have, though the totals may show how they voted")
+	// if the poll's rules need weights, and allow open votes (journal/safe-defaults.md).
+	flags.BoolVar(given, "votes-may-show", false, "admit unequal weights, though the totals may show how somebody voted")
 }
 
 // settling says how to decide each doubt.
@@ -346,7 +346,7 @@ func (v rollView) writeSummary(w io.Writer) {
 		fmt.Fprintf(w, "Taken for a voter, but may be totals: %s, such as row %d, %.100q, with weight %s. Check that before you send out passes.\n", display.Count(len(totals), "row"), first.Row, first.Name, v.weighed(first.Weight))
 	}
 	if v.Distinctive > 0 {
-		fmt.Fprintf(w, "With a weight that fewer than five of their group have: %s. Weights are public, so the totals may show how they voted. A poll needs --votes-may-show, unless --round-weights mends that.\n", display.Count(v.Distinctive, "voter"))
+		fmt.Fprintln(w, "The weights are unequal. Weights are public, so the totals may show how somebody voted, and a poll needs --votes-may-show.")
 	}
 	if len(v.Skipped) > 0 {
 		fmt.Fprintf(w, "Left out, and given no pass: %s, which \"roll check\" lists without --skip-bad-rows.\n", display.Count(len(v.Skipped), "row"))

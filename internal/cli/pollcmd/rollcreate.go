@@ -143,7 +143,7 @@ func (rc *rollCreation) sign(ctx context.Context, s *command.Session, payer ed25
 		return nil, err
 	}
 	if err := rc.written.CheckWeightsOn(plan.Electorate{Crowds: crowds}); err != nil {
-		return nil, explainExposed(err, roundWeights)
+		return nil, explainExposed(err)
 	}
 	s.WarnIfToy(rc.client.Genesis())
 	ctx, cancel := s.Limit(ctx)

@@ -16,7 +16,7 @@ import (
 )
 
 func TestAnUpdateTakesANewNameAndEndsTheOldLink(t *testing.T) {
-	s := clitest.NewThirdEdition(t)
+	s := newClubShell(t)
 	s.Write("club.csv", club(0, 10))
 	s.Write("now.csv", strings.Replace(club(0, 10), "M0,", "Successor,", 1))
 	s.Run("roll create club.csv")
@@ -25,15 +25,15 @@ func TestAnUpdateTakesANewNameAndEndsTheOldLink(t *testing.T) {
 	s.Says("roll update 1 now.csv", "0 got a new link")
 }
 
-func TestANewWeightLeavesNoRareOneBehind(t *testing.T) {
+func TestEachNewWeightAmongUnequalOnesTakesConsent(t *testing.T) {
 	s := clitest.NewThirdEdition(t)
 	s.Write("club.csv", club(0, 10))
-	s.Run("roll create club.csv")
+	s.Run("roll create club.csv --votes-may-show")
 	s.Refused(command.ExitUsage, "--votes-may-show", "roll replace 1 m0@example.org --weight 2")
 }
 
 func TestACopyThatMissedANewNameIsOutOfDate(t *testing.T) {
-	s := clitest.NewThirdEdition(t)
+	s := newClubShell(t)
 	s.Write("club.csv", club(0, 10))
 	s.Write("now.csv", strings.Replace(club(0, 10), "M0,", "Successor,", 1))
 	s.Run("roll create club.csv")
@@ -43,7 +43,7 @@ func TestACopyThatMissedANewNameIsOutOfDate(t *testing.T) {
 }
 
 func TestALostRegisterIsRemadeAfterAnyHistory(t *testing.T) {
-	s := clitest.NewThirdEdition(t)
+	s := newClubShell(t)
 	s.Write("club.csv", club(0, 14))
 	s.Write("late.csv", club(14, 17))
 	s.Write("now.csv", club(2, 14)+"M16,m16@example.org,1\nM0,moved@example.org,1\n")
@@ -174,7 +174,7 @@ func auditTwice(s *clitest.Shell) {
 }
 
 func TestAnUpdateAsksAboutOneWhoHasHadALink(t *testing.T) {
-	s := clitest.NewThirdEdition(t)
+	s := newClubShell(t)
 	const again = "M0,own@example.org,1\n"
 	succeeded := strings.Replace(club(0, 10), "M0,", "Successor,", 1)
 	s.Write("club.csv", club(0, 10))
@@ -193,7 +193,7 @@ func TestAnUpdateAsksAboutOneWhoHasHadALink(t *testing.T) {
 }
 
 func TestAnAddressPassesToASuccessorUnaskedBetweenPolls(t *testing.T) {
-	s := clitest.NewThirdEdition(t)
+	s := newClubShell(t)
 	s.Write("club.csv", club(0, 10))
 	s.Write("now.csv", strings.Replace(club(0, 10), "M0,", "Successor,", 1)+"M0,own@example.org,1\n")
 	s.Run("roll create club.csv")
@@ -201,7 +201,7 @@ func TestAnAddressPassesToASuccessorUnaskedBetweenPolls(t *testing.T) {
 }
 
 func TestOneWhoseAddressHasPassedOnIsAskedAbout(t *testing.T) {
-	s := clitest.NewThirdEdition(t)
+	s := newClubShell(t)
 	s.Write("club.csv", club(0, 10))
 	s.Write("now.csv", strings.Replace(club(0, 10), "M0,", "Successor,", 1))
 	s.Write("again.csv", club(0, 0)+"M0,own@example.org,1\n")
@@ -219,7 +219,7 @@ func copyRegister(s *clitest.Shell) {
 }
 
 func TestARemakeAsksAboutOneWhoIsListedTwice(t *testing.T) {
-	s := clitest.NewThirdEdition(t)
+	s := newClubShell(t)
 	s.Write("club.csv", club(0, 10))
 	s.Write("more.csv", club(0, 11))
 	s.Run("roll create club.csv")
@@ -234,7 +234,7 @@ func TestARemakeAsksAboutOneWhoIsListedTwice(t *testing.T) {
 }
 
 func TestACopyThatHasCaughtUpAsksAboutAPredecessorWhomItNeverKnew(t *testing.T) {
-	s := clitest.NewThirdEdition(t)
+	s := newClubShell(t)
 	s.Write("club.csv", club(0, 10))
 	s.Write("more.csv", club(0, 11))
 	s.Write("now.csv", strings.Replace(club(0, 11), "M10,", "Successor,", 1))

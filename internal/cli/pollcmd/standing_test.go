@@ -15,6 +15,13 @@ import (
 
 const createMotion = "poll create --title Adopt --kind motion --roll-id 1 --min-ballots 1 --earliest-close 0s "
 
+// newClubShell accepts a club's unequal weights in every command.
+func newClubShell(t *testing.T) *clitest.Shell {
+	s := clitest.NewThirdEdition(t)
+	s.Env = append(s.Env, "QUORUMGLASS_VOTES_MAY_SHOW=true")
+	return s
+}
+
 // club has the members from one number to another, of whom the even weigh 1 and the odd 2.
 func club(from, to int) string {
 	text := "name,email,weight\n"
@@ -33,7 +40,7 @@ func rollsRegister(s *clitest.Shell) string {
 }
 
 func TestAStandingRollOutlivesACrashAtEachStep(t *testing.T) {
-	s := clitest.NewThirdEdition(t)
+	s := newClubShell(t)
 	s.Write("club.csv", club(0, 14))
 	s.Write("late.csv", club(14, 15))
 	for _, line := range []string{
@@ -77,7 +84,7 @@ func TestAStandingRollOutlivesACrashAtEachStep(t *testing.T) {
 }
 
 func TestAStaleCopyOfAStandingRollIsRefused(t *testing.T) {
-	s := clitest.NewThirdEdition(t)
+	s := newClubShell(t)
 	s.Write("club.csv", club(0, 20))
 	s.Write("now.csv", club(1, 22))
 	s.Write("late.csv", club(21, 22))
@@ -103,7 +110,7 @@ func TestAStaleCopyOfAStandingRollIsRefused(t *testing.T) {
 }
 
 func TestAMemberWhoseAddressChangesGetsNoSecondVote(t *testing.T) {
-	s := clitest.NewThirdEdition(t)
+	s := newClubShell(t)
 	const bob = "Old Bob,,1\n"
 	for name, text := range map[string]string{"club": club(0, 12) + bob, "moved": club(1, 12) + bob + "M0,moved@example.org,1\n", "crowd": club(20, 50),
 		"bob": club(0, 0) + "Old Bob,bob@example.org,1\n", "namesake": club(0, 0) + "M2,other@example.org,1\n"} {
@@ -131,25 +138,26 @@ func TestAStandingRollKeepsTheSafeDefaults(t *testing.T) {
 		s.Write(name+".csv", text)
 	}
 	s.Refused(command.ExitUsage, "--votes-may-show", "roll create nine.csv")
-	s.Run("roll create ten.csv")
+	s.Refused(command.ExitUsage, "--votes-may-show", "roll create ten.csv")
+	s.Run("roll create ten.csv --votes-may-show")
 	s.Refused(command.ExitUsage, "--votes-may-show", "roll add 1 heavy.csv")
 	s.Refused(command.ExitUsage, "--votes-may-show", "roll replace 1 m0@example.org --weight 3")
 	s.Refused(command.ExitUsage, "--weight-column", "roll add 1 bare.csv")
 	s.Refused(command.ExitUsage, "--many", "roll update 1 two.csv")
 	s.Refused(command.ExitUsage, "--weight-column none", "poll create --kind stv --option A --option B --roll-id 1")
-	s.Run("poll create --kind motion --title Adopt --roll-id 1 --quorum 2/3")
+	s.Run("poll create --kind motion --title Adopt --roll-id 1 --quorum 2/3 --votes-may-show")
 	s.Says("poll show 2 --json", `"min_ballots":5`, `"quorum":10`)
-	s.Refused(command.ExitUsage, "no room", "roll add 1 crowd.csv")
-	s.Refused(command.ExitUsage, "vote twice", "roll update 1 moved.csv")
+	s.Refused(command.ExitUsage, "no room", "roll add 1 crowd.csv --votes-may-show")
+	s.Refused(command.ExitUsage, "vote twice", "roll update 1 moved.csv --votes-may-show")
 	s.Run("roll remove 1 m0@example.org")
 	s.Refused(command.ExitUsage, "--votes-may-show", createMotion)
 	s.Run("poll cancel 2")
-	s.Run("roll add 1 crowd.csv")
-	s.Run(createMotion)
+	s.Run("roll add 1 crowd.csv --votes-may-show")
+	s.Run(createMotion + "--votes-may-show")
 }
 
 func TestAChangeOfMoreLinksThanOneWriteHoldsIsFinished(t *testing.T) {
-	s := clitest.NewThirdEdition(t)
+	s := newClubShell(t)
 	s.Write("club.csv", club(0, 1100))
 	s.Write("now.csv", club(1050, 1110))
 	s.Run("roll create club.csv")

@@ -42,7 +42,7 @@ func (p *Poll) SpecOn(e Electorate) (*api.JobSpec, error) {
 	return spec, checkRanked(spec, size)
 }
 
-// CheckWeightsOn is [Poll.CheckWeights] for a standing roll, in which a weight becomes rare as members leave.
+// CheckWeightsOn is [Poll.CheckWeights] for a standing roll.
 func (p *Poll) CheckWeightsOn(e Electorate) error {
 	if p.VotesMayShow || p.Unweighted {
 		return nil

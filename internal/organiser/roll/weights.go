@@ -7,19 +7,14 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
-// Distinctive counts the voters whose weight too few of their cell have. Weights are public,
-// and a total of distinctive ones can often be taken apart again.
-func (r Roll) Distinctive() int { return r.crowds().Exposed() }
-
-func (r Roll) crowds() organising.Crowds {
+// Distinctive counts the voters whose votes the totals may show: all, if their weights are unequal.
+func (r Roll) Distinctive() int {
 	crowds := organising.Crowds{}
 	for _, v := range r {
-		crowds[v.crowd()]++
+		crowds[organising.Crowd{Weight: v.Weight}]++
 	}
-	return crowds
+	return crowds.Exposed()
 }
-
-func (v Voter) crowd() organising.Crowd { return organising.Crowd{Group: v.Group, Weight: v.Weight} }
 
 // Rounded returns the roll with each weight rounded to so many significant digits, at least 1.
 func (r Roll) Rounded(digits int) Roll {

@@ -12,10 +12,10 @@ func weighing(weights ...uint64) (r Roll) {
 	return r
 }
 
-func TestRoundingHidesDistinctiveWeights(t *testing.T) {
+func TestRoundingMakesWeightsAlike(t *testing.T) {
 	r := weighing(7, 7, 7, 7, 7, 1034, 1049, 995, 1004, 1004)
-	if got := r.Rounded(2); r.Distinctive() != 5 || got.Distinctive() != 0 || !slices.Equal(got, weighing(7, 7, 7, 7, 7, 1000, 1000, 1000, 1000, 1000)) {
-		t.Errorf("%d are distinctive, and rounding gives %v", r.Distinctive(), got)
+	if got := r.Rounded(2); !slices.Equal(got, weighing(7, 7, 7, 7, 7, 1000, 1000, 1000, 1000, 1000)) {
+		t.Errorf("rounding gives %v", got)
 	}
 	if weighing(5).Distinctive() != 0 || !slices.Equal(r.Rounded(400), r) {
 		t.Error("one weight is distinctive, or many digits round")
@@ -38,12 +38,9 @@ func TestVotersWithoutAGroupFormOne(t *testing.T) {
 	}
 }
 
-func TestAWeightNeedsFiveHoldersInItsGroup(t *testing.T) {
-	crowd := func(n int, weight uint64, group string) Roll {
-		return slices.Repeat(Roll{{Weight: weight, Group: group}}, n)
-	}
-	safe := slices.Concat(crowd(5, 1, "North"), crowd(5, 2, "North"), crowd(5, 1, "South"))
-	if n := slices.Concat(safe, crowd(4, 2, "South")).Distinctive(); n != 4 || safe.Distinctive() != 0 {
-		t.Errorf("%d are distinctive, and %d without them", n, safe.Distinctive())
+func TestNoNumberOfHoldersHidesAWeight(t *testing.T) {
+	large, small := slices.Repeat(weighing(1000), 5), slices.Repeat(weighing(10), 20)
+	if n := slices.Concat(large, small).Distinctive(); n != 25 || large.Distinctive() != 0 {
+		t.Errorf("%d are exposed, and %d of one weight", n, large.Distinctive())
 	}
 }

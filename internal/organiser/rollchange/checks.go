@@ -137,18 +137,15 @@ func (d *draft) checkRoom(p OpenPoll) (all organising.Size, _ error) {
 	return all, nil
 }
 
-// checkExposure never keeps a member from leaving, though that can make a weight rare. The next poll is refused instead.
+// checkExposure wants consent before anybody joins a roll of unequal weights, or gets a new weight or group in one. Anybody may leave.
 func (d *draft) checkExposure() error {
 	before, after := d.heads.crowds, d.heads.crowdsAfter(d.changes)
 	if d.VotesMayShow || after.Exposed() == 0 || (d.Job.Spec().GetVotesMayShow() && before.Exposed() > 0) {
 		return nil
 	}
-	isRare := func(v Member) bool { return v.Weight > 0 && after[d.heads.crowdOf(v.Voter)] < organising.LeastHolders }
 	for _, c := range d.changes {
 		isNew := c.after.Weight > 0 && (c.before == nil || d.heads.crowdOf(c.before.Voter) != d.heads.crowdOf(c.after.Voter))
-		leavesFew := !c.joins() && isRare(*c.before) && after[d.heads.crowdOf(c.before.Voter)] > 0
-		// A second weight also exposes the small groups of a roll that had only one.
-		if isNew && (isRare(c.after) || leavesFew || !before.IsWeighted()) {
+		if isNew {
 			return Error{Obstacle: Exposed}
 		}
 	}

@@ -90,7 +90,7 @@ var obstacleWords = map[Obstacle]string{
 	RevokedElsewhere: "This voter was given a new link after the backup that you restored was made. Another would let them vote twice.",
 	InNoGroup:        "Choose one of the poll's groups.",
 	TooHeavy:         "The poll has room for only {count} more in weight.",
-	Exposed:          "Weights are public, and fewer than five in this voter's group would have this one. Give another, or tick “Their vote may show”.",
+	Exposed:          "Weights are public, and these would be unequal, so the totals may show how somebody voted. To accept that, tick “Their vote may show”.",
 	NotListed:        "This poll has no such voter.",
 	NameOrNumber:     "{voter} is the name of voter number {number}, and could also be a voter number.",
 	TooManyRecalled:  "This console knows of every voter already. To add one, open “Add a voter” again.",

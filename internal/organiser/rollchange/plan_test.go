@@ -101,19 +101,19 @@ func (c *club) want(t *testing.T, want Obstacle, request Request) {
 	}
 }
 
-func TestLatecomersAreJudgedByTheCrowdThatTheyJoin(t *testing.T) {
+func TestLatecomersAmongUnequalWeightsTakeConsent(t *testing.T) {
 	forBothKinds(t, slices.Concat(crowd(0, 5, 1, "North"), crowd(5, 5, 2, "North"), crowd(10, 5, 1, "South")), func(t *testing.T, c *club) {
 		c.want(t, Exposed, Request{Join: crowd(20, 1, 2, "South")})
 		c.want(t, 0, Request{Join: crowd(20, 1, 2, "South"), VotesMayShow: true})
-		c.want(t, 0, Request{Join: crowd(20, 1, 2, "north")})
-		c.want(t, 0, Request{Join: crowd(20, 5, 9, "South")})
+		c.want(t, Exposed, Request{Join: crowd(20, 1, 2, "north")})
+		c.want(t, Exposed, Request{Join: crowd(20, 5, 9, "South")})
 		c.want(t, InNoGroup, Request{Join: crowd(20, 1, 1, "East")})
 	})
 }
 
 func TestOneDistinctiveVoterAdmitsNoOther(t *testing.T) {
 	forBothKinds(t, slices.Concat(crowd(0, 5, 100, ""), crowd(5, 5, 200, ""), crowd(10, 1, 300, "")), func(t *testing.T, c *club) {
-		for weight, want := range map[uint64]Obstacle{37: Exposed, 300: Exposed, 200: 0} {
+		for weight, want := range map[uint64]Obstacle{37: Exposed, 300: Exposed, 200: Exposed} {
 			c.want(t, want, Request{Join: crowd(20, 1, weight, "")})
 		}
 		c.Job.Spec().VotesMayShow = true // a poll that was made with such weights does not ask again

@@ -53,7 +53,7 @@ type Renewal struct {
 
 // A Consent has the organiser's answers to the doubts about one change.
 type Consent struct {
-	// VotesMayShow admits weights that too few have.
+	// VotesMayShow admits unequal weights.
 	VotesMayShow bool `json:"votes_may_show"`
 	// DifferentPeople says that no newcomer has had a link under another name or address.
 	DifferentPeople bool `json:"different_people"`

@@ -14,7 +14,7 @@ import { cellOf, checkNewcomer, crowdsOf, linksOf, sizeOf } from "./voters.js";
 
 /** @import { Issuer, Terms } from "../organiser.js" */
 /** @typedef {{secret: Uint8Array, sites: () => string[], writer: import("./writer.js").Writer}} Desk */
-/** @typedef {{crowds: ReturnType<typeof crowdsOf>, weight: number}} Listed is what withVoters was told. */
+/** @typedef {{crowds: ReturnType<typeof crowdsOf>, weight: number, votesMayShow?: boolean}} Listed is what withVoters was told. */
 
 /** @type {(least: number, value: number, most: number) => boolean} */
 const isWithin = (least, value, most) => Number.isInteger(value) && least <= value && value <= most;
@@ -63,7 +63,7 @@ export function issuerOf({ secret, sites, writer }, { id, requested }, nonce = "
       checkNumber(voters - 1);
       await book.grow(voters, options);
     },
-    withVoters: (voters) => among({ crowds: crowdsOf(voters), weight: sizeOf(voters, weightDecimals).weight }),
+    withVoters: (voters, { votesMayShow } = {}) => among({ crowds: crowdsOf(voters), weight: sizeOf(voters, weightDecimals).weight, votesMayShow }),
   });
   return among();
 }
@@ -79,7 +79,7 @@ function admittedWeight(requested, number, voter, listed) {
   const isNew = number >= rollSizeOf({ requested });
   // In a poll that was launched without weights, nobody has checked the first voters' either.
   const isUnchecked = isNew ? units !== one || Number(maxWeight) !== one * maxVoters : units > 1 && !showsWeights(requested.spec);
-  if (isUnchecked && version > 2 && !votesMayShow) checkNewcomer(voter, listed?.crowds);
+  if (isUnchecked && version > 2 && !votesMayShow) checkNewcomer(voter, listed);
   if ((isNew || isUnchecked) && listed && !fits({ voters: 0, weight: listed.weight }, requested.spec)) {
     throw new RangeError(`the poll has room for a weight of ${most / one}, and these voters have ${listed.weight / one}: whoever voted last would be turned away`);
   }

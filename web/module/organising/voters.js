@@ -4,8 +4,6 @@ import { unitsOf } from "../numbers.js";
 
 /** @import { Terms } from "../organiser.js" */
 
-const leastHolders = 5;
-
 /**
  * The links name every gateway between them, and so do the second links of any one gateway's voters.
  * @type {(sites: string[], voter: {poll: number, serial: number}, pass: string) => {link: string, secondLink?: string}}
@@ -40,18 +38,15 @@ export function crowdsOf(voters) {
 /** @type {(voters: Terms[], decimals?: number) => import("./room.js").Size} */
 export const sizeOf = (voters, decimals = 0) => ({ voters: voters.length, weight: voters.reduce((sum, { weight = 1 }) => sum + unitsOf(weight, decimals), 0) });
 
-/** Does for an added voter what a request did for the first. @type {(voter: Terms, crowds?: ReturnType<typeof crowdsOf>) => void} */
-export function checkNewcomer(voter, crowds) {
-  const size = crowds?.sizes.get(crowdOf(voter));
-  if (!crowds || !size) throw new RangeError("weights are public, and a rare one may show a vote: for a new voter or a new weight, give withVoters the whole roll, with them on it");
-  if (crowds.isWeighted && size < leastHolders) throw new RangeError(`weights are public, so the totals may show this voter's vote: fewer than ${leastHolders} in their group have their weight`);
+const unequal = "weights are public, and these are unequal, so the totals may show how anybody voted; make them equal, or set votesMayShow";
+
+/** Does for an added voter what a request did for the first. @type {(voter: Terms, listed?: {crowds: ReturnType<typeof crowdsOf>, votesMayShow?: boolean}) => void} */
+export function checkNewcomer(voter, listed) {
+  if (!listed?.crowds.sizes.has(crowdOf(voter))) throw new RangeError("weights are public, and unequal ones may show a vote: for a new voter or a new weight, give withVoters the whole roll, with them on it");
+  if (listed.crowds.isWeighted && listed.votesMayShow !== true) throw new RangeError(`${unequal} in withVoters' options`);
 }
 
-/** Refuses weights that too few in a group share. @param {Terms[]} voters */
+/** Refuses unequal weights, however many hold each: only those who vote hide each other. @param {Terms[]} voters */
 export function checkCrowds(voters) {
-  const { sizes, isWeighted } = crowdsOf(voters);
-  const exposed = [...sizes.values()].filter((size) => size < leastHolders).reduce((sum, size) => sum + size, 0);
-  if (exposed > 0 && isWeighted) {
-    throw new RangeError(`weights are public, so the totals may show the votes of ${exposed} on the roll: fewer than ${leastHolders} in their group have their weight; round the weights, or set votesMayShow`);
-  }
+  if (crowdsOf(voters).isWeighted) throw new RangeError(unequal);
 }

@@ -48,7 +48,7 @@ export async function importTab(context) {
     fill(moreGroups, (reading.layout.group > 0 || reading.layout.more_groups?.length > 0) && furtherBreakdowns(reading.layout, columns, apply));
     fill(sample, sampleTable(found.top, reading));
     const isReady = !found.faults && !found.doubts && (found.distinctive === 0 || plan.votes_may_show);
-    fill(outcome, findings(found, reading, apply), found.distinctive > 0 && weightsCard(found.distinctive, plan, savePlan), isReady && h("div.actions", h("a.button.primary", { href: `#/poll/${id}/launch` }, "Next: launch")));
+    fill(outcome, findings(found, reading, apply), found.distinctive > 0 && weightsCard(plan, savePlan), isReady && h("div.actions", h("a.button.primary", { href: `#/poll/${id}/launch` }, "Next: launch")));
     if (focus) document.getElementById(focus)?.focus();
   };
   const fit = fitNotice(path);
@@ -175,13 +175,12 @@ function doubtsCard(doubts, reading, apply) {
 }
 
 /**
- * @param {number} distinctive how many voters have a rare weight
  * @param {{ votes_may_show?: boolean }} plan
  * @param {() => void} save
  */
-function weightsCard(distinctive, plan, save) {
+function weightsCard(plan, save) {
   return card("These weights can give votes away", null,
-    h("p", `Weights are public, so the totals may show how ${count(distinctive, "voter")} voted: fewer than five in their group have their weight. Round the weights, or accept that.`),
+    h("p", "Weights are public, and these are unequal, so the totals may show how somebody voted. Accept that, or choose no column of weights. Rounding them makes it harder, but not impossible."),
     editing(plan, "poll", save).tick("votes_may_show", "Votes may show.", "The voting page tells the voters."),
   );
 }

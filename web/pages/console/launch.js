@@ -49,7 +49,7 @@ export async function launchTab({ home, poll, path }) {
       card("Price", null, live(async () => h("p", { id: "price" },
         `This poll costs ${upTo}`, h("strong", count(price, "coin")), `, of which ${number(refundable)} comes back if it has no result. Your account holds ${number(await get("balance"))}.`))),
       card("Secrecy and safety", null, h("p", odds),
-        distinctive > 0 && notice("warn", "Votes may show", `You have accepted that the totals may show how ${count(distinctive, "voter")} voted. The voting page says so.`)),
+        distinctive > 0 && notice("warn", "Votes may show", "The weights are unequal, and you have accepted that the totals may show how somebody voted. The voting page says so.")),
     ),
   );
 }

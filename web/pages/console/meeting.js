@@ -77,7 +77,7 @@ async function offer(roll, id) {
   dialog("Open voting?", form("confirm", "Open voting", open,
     h("p.motion", titleOf({ title: motion?.title })),
     (isUnderWay(current) || alsoOpen.length > 0) && notice("warn", "Another motion is still open", "Members and the room will see both."),
-    review.distinctive > 0 && notice("warn", "Votes may show", `The totals may show how ${count(review.distinctive, "member")} voted.`),
+    review.distinctive > 0 && notice("warn", "Votes may show", "The weights are unequal, so the totals may show how somebody voted."),
     facts(
       ...review.terms.filter((/** @type {{text: string}} */ { text }) => text !== motion?.title).map((/** @type {{name: string, text: string}} */ { name, text }) => [name, name === "To carry" ? text.replace(/^At least (\S+)/, inWords) : text]),
       ["Members", `${number(review.voters)}${unweighted ? ", with one vote each" : ""}`],
@@ -111,7 +111,7 @@ function motionForm(roll, last) {
       edit.text("quorum", "Quorum (optional)", "A number of votes, or a share of the members' such as 50%.", {}),
       edit.number("min_ballots", "Fewest votes for a result", "If empty: ten; half of under 20 members, but at least 3; a twentieth of over 200, up to 100.", ""),
       edit.tick("locked", "Lock the result.", "Only you can read it until you release it."),
-      roll.weighted && [edit.tick("unweighted", "Count each member once", ""), edit.tick("votes_may_show", "Votes may show.", "Needed if fewer than five in a group have some weight.")])));
+      roll.weighted && [edit.tick("unweighted", "Count each member once", ""), edit.tick("votes_may_show", "Votes may show.", "Needed if the weights are unequal.")])));
   const later = h("button", { id: "add-motion", type: "button", onclick: () => element.reportValidity() && attempt(later, async () => void (await save())) }, "Add to the agenda");
   element.querySelector(".actions").append(later);
   return element;

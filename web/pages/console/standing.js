@@ -73,7 +73,7 @@ export function membership(member, name, roll, path, next) {
       form("change-terms", "Change it, with a new link", change,
         edit.text("weight", "New weight", "If empty, it stays the same.", { inputmode: "decimal" }),
         groups && (roll.breakdowns ? edit.text("group", roll.breakdowns.join(" | "), "", {}) : edit.choice("group", "Group", groups, "")),
-        !roll.plan.votes_may_show && edit.tick("votes_may_show", "Their vote may show.", "Needed for a weight that fewer than five in their group have."))),
+        !roll.plan.votes_may_show && edit.tick("votes_may_show", "Their vote may show.", "Needed if the weights are unequal."))),
     h("div.actions", button("remove-member", "", "Remove from the roll…", remove)),
   ];
 }

@@ -112,7 +112,7 @@ function addDialog(poll, path) {
     poll.weight_decimals
       ? edit.text("weight", "Weight", "With a point before any decimals.", { inputmode: "decimal", required: true, pattern: `(0|[1-9]\\d*)(\\.\\d{1,${poll.weight_decimals}})?` })
       : poll.weighted && edit.number("weight", "Weight"),
-    poll.weighted && !unlisted && !poll.plan.votes_may_show && edit.tick("votes_may_show", "Their vote may show.", "Needed for a weight that fewer than five in their group have."),
+    poll.weighted && !unlisted && !poll.plan.votes_may_show && edit.tick("votes_may_show", "Their vote may show.", "Needed if the weights are unequal."),
     !unlisted && edit.tick("different_people", "This is a different person.", "Needed only if the console asks whether they have had a link."),
   ));
 }

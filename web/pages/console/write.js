@@ -172,7 +172,7 @@ export function writeTab({ poll: { id, plan, versions, roll }, path }) {
         roll && [
           edit.tick("unweighted", "Count each member once"),
           edit.tick("ungrouped", "Give no results by group"),
-          edit.tick("votes_may_show", "Votes may show.", "Needed if fewer than five in a group have some weight."),
+          edit.tick("votes_may_show", "Votes may show.", "Needed if the weights are unequal."),
         ],
         edit.text("quorum", "Quorum (optional)", "A number of votes, or a share of the voters' such as 50%. With less, nobody wins."),
         edit.choice("tie_break", "A tie that decides a place", [[undefined, "Is reported as a tie"], ["lot", "Is broken by lot"]]),

@@ -6,11 +6,6 @@ import (
 	"math/bits"
 )
 
-// LeastHolders is how many voters of a group must share each weight, unless the organiser accepts that votes
-// may show. Each ballot's weight and group are public, so a total of rare weights can be taken apart again.
-// It is a default of the tools, and no rule of the ledger (journal/safe-defaults.md).
-const LeastHolders = 5
-
 // A Crowd is the voters whose ballots look alike in public.
 type Crowd struct {
 	Group  string
@@ -20,17 +15,13 @@ type Crowd struct {
 // Crowds has the size of each.
 type Crowds map[Crowd]int
 
-// Exposed counts the voters in crowds of fewer than [LeastHolders]. Where all weigh the same, weights expose nobody.
-func (c Crowds) Exposed() (voters int) {
+// Exposed counts the voters whose votes the totals may show, which is all of them unless they weigh the same.
+// No number of holders hides a weight, since only those who vote hide each other (journal/safe-defaults.md).
+func (c Crowds) Exposed() int {
 	if !c.IsWeighted() {
 		return 0
 	}
-	for _, size := range c {
-		if size < LeastHolders {
-			voters += size
-		}
-	}
-	return voters
+	return int(c.Size().Voters)
 }
 
 // IsWeighted reports whether some voters weigh more than others.
@@ -65,5 +56,5 @@ func RefuseExposed(voters int) error {
 	if voters == 0 {
 		return nil
 	}
-	return fmt.Errorf("weights are public, so the totals may show the votes of %d on the roll: fewer than %d in their group have their weight", voters, LeastHolders)
+	return fmt.Errorf("weights are public, and these are unequal, so the totals may show how any of the %d on the roll voted", voters)
 }
