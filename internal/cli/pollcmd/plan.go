@@ -158,7 +158,7 @@ func (p *pollFlags) decode(text []byte) error {
 	var tree yaml.Node
 	file := yaml.NewDecoder(bytes.NewReader(text))
 	if err := file.Decode(&tree); err != nil {
-		return err
+		return explainSlip(err, text)
 	}
 	if err := cmp.Or(checkFewKeys(&tree), checkFewAliases(&tree), checkNoMore(file)); err != nil {
 		return err
@@ -175,6 +175,26 @@ func (p *pollFlags) decode(text []byte) error {
 		return err
 	}
 	return tree.Decode(p)
+}
+
+// slips are what editors and web pages put in a file, and YAML cannot parse.
+var slips = []struct {
+	pattern *regexp.Regexp
+	what    string
+}{
+	{regexp.MustCompile(`(?m)^[ -]*\t[ \t]*[^\s#]`), "is indented with a tab; use spaces"},
+	{regexp.MustCompile(`(?m)^[ -]*([\w-]+:)?\x{a0}`), "has a no-break space where YAML needs a plain one; type it again"},
+	{regexp.MustCompile("(?m)^```"), "is a Markdown fence; delete it"},
+}
+
+// explainSlip names the likely cause of a file that cannot be parsed, which the parser's words do not.
+func explainSlip(err error, text []byte) error {
+	for _, slip := range slips {
+		if at := slip.pattern.FindIndex(text); at != nil {
+			return fmt.Errorf("%w: line %d %s", err, 1+bytes.Count(text[:at[0]], []byte("\n")), slip.what)
+		}
+	}
+	return err
 }
 
 const mostKeys = 10_000
@@ -328,10 +348,12 @@ func withoutGoTypes(complaint string) string {
 	switch goType := rest[strings.LastIndex(rest, " ")+1:]; {
 	case strings.HasPrefix(goType, "[]"):
 		wanted = "a list, as [a, b] or on lines that begin with a dash"
+	case strings.HasPrefix(goType, "uint") && strings.HasPrefix(rest, "!!str"):
+		wanted = "a whole number in digits alone, with no quotes, separator or leading zero"
 	case strings.HasPrefix(goType, "uint"):
 		wanted = "a whole number, not negative and not too large"
 	case goType == "bool":
-		wanted = "true or false"
+		wanted = "true or false, with no quotes"
 	case goType == "string":
 		wanted = "a text; put it in quotes"
 	case goType == "time.Duration":

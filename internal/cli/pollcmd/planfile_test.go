@@ -1,9 +1,14 @@
 package pollcmd
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
 func TestAPollsFileWithManyKeysGetsOneComplaint(t *testing.T) {
@@ -39,4 +44,30 @@ func FuzzPollsFile(f *testing.F) {
 			t.Errorf("%d bytes gave a complaint of %d", len(text), len(err.Error()))
 		}
 	})
+}
+
+func TestASlipInAPollsFileIsNamed(t *testing.T) {
+	for text, want := range map[string]string{
+		`voters: "40"`:                "no quotes",
+		"voters: 040":                 "leading zero",
+		`shuffle: "true"`:             "no quotes",
+		"questions:\n\t- text: Sell":  "line 2 is indented with a tab",
+		"title:\u00a0Sell\nvoters: 4": "line 1 has a no-break space",
+		"```yaml\ntitle: Sell\n```":   "line 1 is a Markdown fence",
+	} {
+		path := filepath.Join(t.TempDir(), "poll.yaml")
+		if err := errors.Join(os.WriteFile(path, []byte(text), 0o600), new(pollFlags).load(path)); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%q gives %v", text, err)
+		}
+	}
+}
+
+func TestAWordInAPollsFileMayHaveCapitals(t *testing.T) {
+	var p pollFlags
+	if err := p.decode([]byte("{tie-break: LOT, decimal-mark: Comma, hidden-rows: Skip, closes: 1h, questions: [{text: Sell, kind: Motion}]}")); err != nil {
+		t.Fatal(err)
+	}
+	if spec, err := p.Preview(); !spec.GetTiesByLot() || p.DecimalMark != roll.Comma || p.HiddenRows != roll.Skip {
+		t.Errorf("got %v, %v and %+v", spec, err, p.Decisions)
+	}
 }

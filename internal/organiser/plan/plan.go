@@ -94,7 +94,7 @@ func (p *Poll) sized(size organising.Size, spare uint32, decimals count.Decimals
 		return nil, err
 	case len(questions) == 0:
 		return nil, errors.New("the poll has no question")
-	case p.TieBreak != "" && p.TieBreak != ByLot:
+	case p.TieBreak != "" && !strings.EqualFold(p.TieBreak, ByLot):
 		return nil, fmt.Errorf("the tie-break can only be %s, not %q", ByLot, p.TieBreak)
 	case p.MaxWeight > math.MaxUint64/decimals.One():
 		return nil, fmt.Errorf("no poll holds a weight of %d", p.MaxWeight)
@@ -116,7 +116,7 @@ func (p *Poll) sized(size organising.Size, spare uint32, decimals count.Decimals
 		LockKey:         organising.AskForLock(p.Locked),
 		VotesMayShow:    p.VotesMayShow,
 		Questions:       questions,
-		TiesByLot:       p.TieBreak == ByLot,
+		TiesByLot:       p.TieBreak != "",
 		CellMinimum:     p.CellMinimum,
 		GroupMinimum:    p.GroupMinimum,
 		Committee:       p.Committee,

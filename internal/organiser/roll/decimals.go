@@ -86,7 +86,7 @@ func (m Mark) MarshalText() ([]byte, error) { return []byte(markNames[m]), nil }
 // UnmarshalText takes its name.
 func (m *Mark) UnmarshalText(text []byte) error {
 	for mark, name := range markNames {
-		if name == string(text) {
+		if strings.EqualFold(name, string(text)) {
 			*m = mark
 			return nil
 		}

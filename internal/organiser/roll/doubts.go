@@ -60,10 +60,11 @@ func (v Verdict) MarshalText() ([]byte, error) { return []byte(v), nil }
 
 // UnmarshalText refuses any other word, which would otherwise pass for a decision.
 func (v *Verdict) UnmarshalText(text []byte) error {
-	if !slices.Contains([]Verdict{"", Keep, Skip}, Verdict(text)) {
+	verdict := Verdict(strings.ToLower(string(text)))
+	if !slices.Contains([]Verdict{"", Keep, Skip}, verdict) {
 		return errors.New("want keep or skip for hidden rows")
 	}
-	*v = Verdict(text)
+	*v = verdict
 	return nil
 }
 

@@ -247,7 +247,7 @@ func (r *reading) weight(from Row) uint64 {
 	case r.layout.isUnclear(from): // which Read reports once for all such rows
 		return 0
 	case scientific.MatchString(text):
-		r.problems.add(row, "format the column as whole numbers, and save it again", "the weight %q has lost digits, or is not a whole number", text)
+		r.problems.add(row, "format the column as plain numbers with all their digits, and save it again", "the weight %q has an exponent, and may have lost digits", text)
 		return 0
 	case match == nil && (known == "" || !inThousands.MatchString(text)):
 		r.problems.add(row, "write it in digits alone, such as 1200 or 0.75", "the weight %q is not a plain number", text)
