@@ -48,4 +48,20 @@ Owner;One;ownerone@googlemail.com;7
 	o.click("#tab-launch")
 	o.await("main", "Counts as against")
 	wantAll(t, o.text("main"), "Sell the hall", "Keep the hall")
+
+	// Version 3.1 copied a motion's wording as a list.
+	evaluate[bool](o.tab, `(async () => {
+		const [path, headers] = ["/api/polls/" + location.hash.split("/")[2], { Authorization: "Bearer " + localStorage.getItem("token") }];
+		const { plan, versions } = await (await fetch(path, { headers })).json();
+		plan.questions = [{ text: "Sell it?", kind: "motion", options: ["Sell", "Keep", "Pass"] }];
+		await fetch(path + "/plan?version=" + versions.plan, { method: "PUT", headers, body: JSON.stringify(plan) });
+		location.hash = location.hash.replace("launch", "write");
+	})() !== null`)
+	o.await("#fit", "does not say which option is for")
+	wantAll(t, o.text("main"), "Against: “Keep”")
+	o.click("#q0-take-sides")
+	o.await("#fit:empty", "")
+	if against := evaluate[string](o.tab, `document.getElementById("q0-against-text").value`); against != "Keep" {
+		t.Errorf("against is worded %q", against)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/quorumglass/quorumglass/internal/cli/command"
+	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
@@ -181,6 +182,8 @@ func parseOption(q resultview.Question, text string) (int, error) {
 		return 0, fmt.Errorf("%q is the name of option %d and the place of another: write %q or %q", text, named+1, spell(named+1, q.Options), spell(place, q.Options))
 	case named >= 0:
 		return named, nil
+	case q.Kind == "motion" && indexOf(count.Sides[:], text) >= 0: // whatever its wording
+		return indexOf(count.Sides[:], text), nil
 	}
 	return 0, fmt.Errorf("%q is neither an option's name nor a place from 1 to %d", text, len(q.Options))
 }

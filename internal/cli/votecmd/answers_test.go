@@ -12,6 +12,7 @@ import (
 
 func TestParseAnswer(t *testing.T) {
 	food := resultview.Question{Options: []string{"Soup", "Fish, chips", "Salad"}}
+	motion := resultview.Question{Kind: "motion", Options: []string{"Sell", "Keep", "Abstain"}}
 	numbers := resultview.Question{Options: []string{"2", "4", "3", "None"}}
 	marked := resultview.Question{Options: []string{"Neither", "#1", "#2", "2"}}
 	twins := resultview.Question{Options: []string{"Lee", "Lee", "Yes", "YES"}}
@@ -27,6 +28,9 @@ func TestParseAnswer(t *testing.T) {
 		text     string
 		want     voting.Answer // nil for an error
 	}{
+		{motion, "against", voting.Answer{1}},
+		{motion, "sell", voting.Answer{0}},
+		{food, "against", nil},
 		{food, "soup", voting.Answer{0}},
 		{food, "3, Soup", voting.Answer{2, 0}},
 		{food, "Fish, chips", voting.Answer{1}},
