@@ -27,7 +27,8 @@ func TestStrangersTextCannotCommandTheTerminal(t *testing.T) {
 	} {
 		var text bytes.Buffer
 		v.WriteText(&text)
-		if strings.ContainsAny(text.String(), "\x1b\r\u009b\u202e") || !strings.Contains(text.String(), "a�[2J�����z") {
+		shown := strings.Replace(text.String(), "�; �", "���", 1) // an error's lines are joined
+		if strings.ContainsAny(shown, "\x1b\r\u009b\u202e") || !strings.Contains(shown, "a�[2J�����z") {
 			t.Errorf("%T printed %q", v, &text)
 		}
 	}
