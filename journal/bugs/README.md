@@ -46,7 +46,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A motion in the right order is refused if its "for" is a denial](right-motion-refused.md)
 - [Commas beside a currency sign are misjudged](commas-beside-a-currency-sign.md)
 - [A summary of members by address is taken for a second roll](summary-sheet-taken-for-a-roll.md)
-- [The console's errors of saving outlive their cause](save-errors-outlive-their-cause.md)
 
 These have no test yet:
 
@@ -121,6 +120,7 @@ These have no test yet:
 ## Mended
 
 - [Pages said what was no longer so, or stood in a voter's way](pages-untruths-and-obstacles.md)
+- [The console's errors of saving outlive their cause](save-errors-outlive-their-cause.md)
 - [A meeting's screens and rules disagreed: set aside, the quorum, an extension](set-aside-quorum-and-extension.md)
 - [One poll's opening rush shut out others' voters, with no warning](opening-rush-left-no-warning.md)
 - [A crowd that outnumbered the connections stopped receipts](crowd-outnumbers-the-connections.md)

@@ -6,6 +6,6 @@
 
 **Cause.** `failed` in saving.js keeps a deleted draft, and tries it again without end. No save clears a message.
 
-**Not mended.** Deleting should forget the draft's changes, and a save should clear its own error and no other. No mend was tried, since no time was left for an independent test of one.
+**Fix.** Deleting a draft forgets its changes, even one that is being sent. A save removes its own draft's error, and no other message.
 
-**Test.** `TestBugAFailureToSaveOutlivesItsCause` in web/browsertest is expected to fail.
+**Test.** `TestAFailureToSaveEndsWithItsCause` in web/browsertest.

@@ -9,7 +9,6 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 func TestADraftKeepsWhatWasWritten(t *testing.T) {
@@ -68,10 +67,7 @@ func TestADraftsFailureToSaveStaysOutOfDialogs(t *testing.T) {
 	}
 }
 
-func TestBugAFailureToSaveOutlivesItsCause(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestAFailureToSaveEndsWithItsCause(t *testing.T) {
 	o := newSmallOffice(t, devnet.Config{})
 	const failure = "could not be saved"
 	isSaved := func() bool {

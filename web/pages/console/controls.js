@@ -13,11 +13,12 @@ export function say(tone, text, { atFoot = false } = {}) {
   const message = text && h("div", notice(tone, text), !inDialog && h("button", { onclick: () => message.remove() }, "Dismiss"));
   fill(inDialog ?? document.getElementById("outcome"), message);
   if (tone === "good") setTimeout(() => message.remove(), goodNewsMs);
+  return message;
 }
 
 export function report(error, where) {
   if (!(error instanceof Problem)) console.error(error);
-  say("bad", error.message, where);
+  return say("bad", error.message, where);
 }
 
 const busy = new WeakSet();

@@ -8,6 +8,7 @@ import { api, get } from "./api.js";
 import { attempt, button, closeDialog, confirm, dialog, editing, form, go, live } from "./controls.js";
 import { stagePill, titleOf } from "./polls.js";
 import { isClosing, isUnderWay, meetingPaceMs, progressOf, readMeeting, resultReader } from "./room.js";
+import { forgetDraft } from "./saving.js";
 import { launch } from "./standing.js";
 import { closeVotingDialog } from "./times.js";
 
@@ -128,7 +129,7 @@ function agendaCard(roll, polls) {
   const agenda = polls.filter(isOnAgenda).reverse();
   return agenda.length > 0 && card("Agenda", null, agenda.map((poll, i) =>
     h("div.actions.spread-out", link(poll), h("div.actions",
-      button(`remove-${i}`, ".slight", ["Remove…", poll.title], () => confirm("Take this motion off the agenda?", poll.title, "Remove it", () => api("DELETE", `polls/${poll.id}`))),
+      button(`remove-${i}`, ".slight", ["Remove…", poll.title], () => confirm("Take this motion off the agenda?", poll.title, "Remove it", () => api("DELETE", `polls/${poll.id}`).then(() => forgetDraft(poll.id)))),
       button(`open-${i}`, "", ["Open voting…", poll.title], () => offer(roll, poll.id))))));
 }
 

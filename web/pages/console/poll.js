@@ -11,7 +11,7 @@ import { meetingTab } from "./meeting.js";
 import { stagePill, titleOf } from "./polls.js";
 import { resultTab } from "./result.js";
 import { readMeeting } from "./room.js";
-import { allSaved } from "./saving.js";
+import { allSaved, forgetDraft } from "./saving.js";
 import { aboutRollTab } from "./standing.js";
 import { moveButtons } from "./times.js";
 import { turnoutTab } from "./turnout.js";
@@ -112,6 +112,7 @@ function actions({ id, stage, fee, roll, is_roll, may_set_aside }, path, latest)
     const consent = { unreleased: false };
     const work = async () => {
       await api("DELETE", `${path}?${new URLSearchParams(consent)}`);
+      forgetDraft(id);
       go("");
     };
     dialog(is_roll ? "Delete this roll, and all its polls?" : "Delete this poll?", form("confirm", "Delete", work,

@@ -6,6 +6,8 @@ import { report } from "./controls.js";
 const retryMs = 3000;
 /** Each draft's latest change, and those that could not be saved. One draft's trouble holds up no other. */
 const [wanted, failed] = [new Map(), new Map()];
+/** The message that shows each draft's last failure, and the drafts that have been deleted. */
+const [complaints, deleted] = [new Map(), new Set()];
 let running;
 
 const shownDraft = () => location.hash.split("/")[2];
@@ -21,14 +23,23 @@ async function drain() {
     wanted.delete(draft);
     try {
       await work();
+      complaints.get(draft)?.remove();
     } catch (error) {
-      if (!shownDraft() || draft === shownDraft()) report(error, { atFoot: true }); // no dialog edits a draft
+      if (deleted.has(draft)) continue;
+      if (!shownDraft() || draft === shownDraft()) complaints.set(draft, report(error, { atFoot: true })); // no dialog edits a draft
       // Unless a later change has taken its place, this one is tried again.
       if (!wanted.has(draft)) failed.set(draft, work);
       setTimeout(() => failed.get(draft) === work && saveSoon(work, draft), retryMs);
     }
   }
   running = undefined;
+}
+
+/** Gives up the changes of a draft that has been deleted. */
+export function forgetDraft(draft) {
+  deleted.add(draft);
+  failed.delete(draft);
+  complaints.get(draft)?.remove();
 }
 
 export async function saved() {
