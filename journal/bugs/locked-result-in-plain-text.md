@@ -6,6 +6,8 @@
 
 The migration vacuums first, and then drops the old table whole. `secure_delete` alone misses the copies that rows leave when they move between pages. A vacuum afterwards could be lost to a crash, and would then never be repeated. The copies that restores have saved are migrated too.
 
+A test of the console's page had put its result among the files by SQL, and broke. Tests now use the store for that.
+
 **Cost.** Version 3.1 refuses a console or a register's store that this version has opened. Files that the organiser has downloaded are as they were.
 
 **Tests.** `TestALockedResultIsNotStoredInPlainText` and `TestResultsThatVersion3StoredAreSealed`.
