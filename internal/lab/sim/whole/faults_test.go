@@ -97,10 +97,14 @@ func (r *run) targets(f sim.Fault) []*bubble.Node {
 	if f.Whom == sim.Leader {
 		return slices.DeleteFunc(slices.Clone(r.Replicas), func(node *bubble.Node) bool { return r.gauge(node, "leader") == 0 })
 	}
-	return slices.Clone(map[sim.Target][]*bubble.Node{
+	nodes := slices.Clone(map[sim.Target][]*bubble.Node{
 		sim.Replicas: r.Replicas, sim.Gateways: r.Gateways, sim.Members: r.Operators, sim.Boxes: r.Boxes,
 		sim.FirstGateway: {r.Gateways[int(r.roll+1)%len(r.Gateways)]},
 	}[f.Whom])
+	if f.Number > 0 {
+		return nodes[f.Number-1:][:1]
+	}
+	return nodes
 }
 
 // backUp copies every replica's data folder, at a moment when nothing runs.
@@ -119,6 +123,9 @@ func (r *run) harm(node *bubble.Node, harm sim.Harm, backups string) (mend func(
 	case sim.Cut:
 		node.Cut()
 		return node.Heal
+	case sim.Pause: // its timers go on
+		node.Host.SetPaused(true)
+		return func() { node.Host.SetPaused(false) }
 	case sim.Split:
 		var replicas []*memnet.Host
 		for _, replica := range r.Replicas {

@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -45,26 +46,34 @@ func (r *run) prepareRegistrar() {
 // A poll is one of the plan's, and its people.
 type poll struct {
 	*run
-	plan   *plan.Poll
-	open   *voting.Poll
-	voters *client.Client
-	code   voting.ChangeCode
+	plan *plan.Poll
+	open *voting.Poll
+	code voting.ChangeCode
+}
+
+func (r *run) newVoters() *client.Client {
+	config := client.Config{Genesis: r.Genesis, HTTPClient: r.NewHTTPClient(), CastViaGateways: true} // garbage names no poll
+	if r.isTimed {                                                                                    // so that no ballot needs a new connection
+		transport := config.HTTPClient.Transport.(*http.Transport)
+		transport.Protocols = new(http.Protocols)
+		transport.Protocols.SetUnencryptedHTTP2(true)
+	}
+	for _, g := range r.Genesis.Gateways {
+		config.Gateways = append(config.Gateways, g.URL)
+	}
+	voters, err := client.New(config)
+	if !r.ok(err) {
+		r.t.FailNow()
+	}
+	r.t.Cleanup(voters.Close)
+	return voters
 }
 
 // runPolls sees the plan's polls through, from some index on.
 func (r *run) runPolls(from int) {
-	config := client.Config{Genesis: r.Genesis, HTTPClient: r.NewHTTPClient(), CastViaGateways: true} // garbage names no poll
-	for _, g := range r.Genesis.Gateways {
-		config.Gateways = append(config.Gateways, g.URL)
-	}
-	crowd, err := client.New(config)
-	if !r.ok(err) {
-		return
-	}
-	defer crowd.Close()
 	var polls sync.WaitGroup
 	for _, planned := range plan.New(r.history.Run.Workload).Polls[from:] {
-		polls.Go((&poll{run: r, plan: planned, voters: crowd, code: ballot.NewChangeCode()}).play)
+		polls.Go((&poll{run: r, plan: planned, code: ballot.NewChangeCode()}).play)
 	}
 	polls.Wait()
 }
@@ -94,7 +103,11 @@ func (p *poll) request(spec *api.JobSpec) bool {
 	p.sleepUntil(p.plan.Requested)
 	request := history.Request{Poll: p.plan.Index, Sent: p.now(), Account: "requester", Fee: fee}
 	var err error
-	if !p.Standing {
+	if p.isTimed {
+		var outcome *api.Outcome
+		outcome, err = p.Ledger.Write(p.ctx, p.Treasury, &api.Write{Action: &api.Write_Request{Request: spec}}, nil)
+		request.Job = outcome.GetJob()
+	} else if !p.Standing {
 		request.Job, err = organising.New(p.Client).Request(p.ctx, p.Treasury, spec)
 	}
 	for again := p.Standing; again; again = api.ReasonOf(err) == api.Reason_REASON_STALE {
@@ -137,6 +150,7 @@ func (p *poll) vote(job uint64) {
 	if _, failed := errors.AsType[*client.FailedError](err); failed || !p.ok(err) {
 		return
 	}
+	p.opened.Store(job, p.open)
 	p.note(func() { p.history.Opened = append(p.history.Opened, history.Opened{Poll: p.plan.Index, At: p.now()}) })
 	var people sync.WaitGroup
 	defer people.Wait()

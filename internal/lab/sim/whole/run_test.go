@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/sim"
 	"github.com/quorumglass/quorumglass/internal/lab/sim/judge"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/follow"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/node/box"
@@ -58,10 +60,19 @@ type run struct {
 	clock history.Clock
 	names history.Names
 	roll  uint64 // the standing one, if any
+	// voters all share one client.
+	voters *client.Client
 	// disks has a [*disktest.Disk] for each node with a box.
 	disks sync.Map
 	// metrics has the registry of each replica's last process.
 	metrics sync.Map
+	// isTimed has the organiser go straight to the replicas, and fills firstSeen with the time of each [milestone].
+	isTimed   bool
+	firstSeen sync.Map
+	// opened has each [*voting.Poll], by its number. told counts a liar's lies, which wait until the run has begun.
+	opened sync.Map
+	told   atomic.Int64
+	begun  atomic.Bool
 
 	mu      sync.Mutex
 	history history.History
@@ -71,23 +82,40 @@ type run struct {
 
 // play fails the test if a schedule breaks a promise. It returns the polls as the checker saw them, and the trace.
 func play(t *testing.T, s *sim.Schedule) (polls []*check.Poll, trace string) {
-	r, size := &run{Schedule: s}, s.Workload.Network
+	return (&run{Schedule: s}).play(t)
+}
+
+func (r *run) play(t *testing.T) (polls []*check.Poll, trace string) {
+	s, size := r.Schedule, r.Workload.Network
 	config := bubble.Config{
 		Replicas: size.Ledgers, Gateways: size.Gateways, Operators: size.Operators, Shards: size.Shards,
 		RoundTrip: history.Duration(size.RoundTripMs / 1000), Time: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC),
 		Genesis: func(g *genesis.Genesis) { g.Signers, g.MinWindowMs = size.Quorum(), 1000 },
-		Replica: func(node *bubble.Node, c *ledger.Config) { r.metrics.Store(node.Name, c.Metrics) },
-		Gateway: func(_ *bubble.Node, c *gateway.Config) {
+		Stopped: true,
+		Replica: func(node *bubble.Node, c *ledger.Config) {
+			if r.metrics.Store(node.Name, c.Metrics); node == r.liar() {
+				c.Listener = r.maskAnswers(node.Index, c.Listener, r.lies)
+			}
+		},
+		Gateway: func(node *bubble.Node, c *gateway.Config) {
+			if node == r.liar() {
+				c.Network = r.maskCalls(c.Network, r.lies)
+			}
 			c.Line, c.Tunables.Burst = min(c.Line, s.Line), min(64, s.Line)
 		},
 		Box: func(node *bubble.Node, c *box.Config) {
+			if node == r.liar() && slices.Contains(r.Boxes, node) {
+				c.Network = r.maskCalls(c.Network, r.lies)
+			}
 			// Polls are so small and short that no box would otherwise keep a running sum, or delete anything.
 			c.Disk, c.Tunables = r.disk(node), box.Defaults()
 			c.Tunables.AddAfter, c.Tunables.TidyEvery, c.Tunables.SegmentAge = 4, time.Second, 2*time.Second
 		},
 	}
 	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
-		r.t, r.Network, r.ctx = t, n, n.Context()
+		r.t, r.Network = t, n
+		n.Start()
+		r.ctx = n.Context()
 		r.begin()
 		var people sync.WaitGroup
 		people.Go(r.strike)
@@ -159,12 +187,19 @@ func (r *run) begin() {
 	}
 	go r.followLog()
 	r.prepareRegistrar()
+	r.voters = r.newVoters()
+	if r.isTimed {
+		r.warmUp()
+		r.followEach()
+	}
 	r.noteBalances(false)
 	r.note(func() {
 		r.clock = history.NewClock(time.Now())
 		r.history.Run.Start = r.clock.Start
 		r.trace.Reset()
+		r.beginLie()
 	})
+	r.begun.Store(true)
 }
 
 func (r *run) followLog() {
