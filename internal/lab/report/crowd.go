@@ -56,7 +56,7 @@ type Window struct {
 type Recovery struct {
 	Fault string  `json:"fault"`
 	Ended float64 `json:"ended"`
-	// Rate is until every later ten seconds, up to the next fault, have receipts for nine tenths as many as came in them.
+	// Rate is until the end of the last ten seconds, before the next fault, with receipts for under nine tenths as many as came in them.
 	Rate float64 `json:"rate"`
 	// Backlog is until all who had come by then had their answers.
 	Backlog float64 `json:"backlog"`
@@ -187,7 +187,7 @@ func (f flow) recovery(ended, until float64) (seconds float64, judged bool) {
 		case float64(f.receipts.in(from, from+window)) < recovered*float64(came):
 			seconds = check.LostWait
 		case seconds == check.LostWait:
-			seconds = round(from - ended)
+			seconds = round(from - 1 + window - ended)
 		}
 		judged = true
 	}

@@ -24,13 +24,13 @@ func TestRecoveryIsWhenReceiptsComeBackForGood(t *testing.T) {
 		want   float64
 	}{
 		"at once":          {func(due float64) float64 { return max(due, ended) }, 0},
-		"after a collapse": {func(due float64) float64 { return max(due, 50) }, 21},
+		"after a collapse": {func(due float64) float64 { return max(due, 50) }, 30},
 		"after a relapse": {func(due float64) float64 {
 			if due >= 60 && due < 65 {
 				return never
 			}
 			return max(due, ended)
-		}, 44},
+		}, 53},
 		"at four fifths of the rate": {func(due float64) float64 { return due / 0.8 }, check.LostWait},
 	} {
 		if got, judged := steady(test.answer).recovery(ended, 120); !judged || got != test.want {
