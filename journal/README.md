@@ -123,6 +123,9 @@ before this repository and is not in it.
 |---|---|
 | [simulation](simulation.md) | the whole network under one seed: what it found, its limits on time, and releasing early |
 | [simulating-the-fixes](simulating-the-fixes.md) | for each serious bug of version 2, whether the simulation has its fix and draws its fault |
+| [limits-on-real-nodes](limits-on-real-nodes.md) | which of the stand-ins' limits and liars whole nodes now have, and which they miss |
+| [lab-crowds](lab-crowds.md) | voters with connections of their own, what the lab then saw, and how a crowd is measured |
+| [recording-3-1](recording-3-1.md) | what version 3.1 left on disk, and a rolling upgrade from it |
 | [lab-checker](lab-checker.md) | a checker that sees only a history |
 | [lab-faults-and-load](lab-faults-and-load.md) | faults without root, and load that does not spoil the figures |
 | [adversary](adversary.md) | attacking the system from the lab |

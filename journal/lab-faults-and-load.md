@@ -104,6 +104,9 @@ may have struck it a millisecond earlier.
 | `trickle` | 300 polls whose ballots come one at a time |
 | `small-crush` | 270 ballots a second in edition 3, with the nodes on one core |
 | `crush` | 5,000 ballots a second into one poll at its close, with the nodes on six cores |
+| `doors-open` | 60,000 voters, half of them in a poll's first seconds, beside small polls |
+| `crowd-`, `stall-`, `small-opening` | [voters with connections of their own](lab-crowds.md#the-workloads) |
+| `federation`, `federation-tenth` | 20,000 polls close in one second as nodes die, on many machines; and a tenth of that |
 | `brownout` | large committees at 80 ms round trips, with 30% of the operators slow |
 | `noon` | 3,000 polls close in one second |
 | `elections` | every kind of election, changed votes and moved closes, with faults on boxes |
