@@ -222,3 +222,9 @@ test("a leaf that refuses one pass proves nothing of another", () => {
   assert.equal(shown({}), "full");
   for (const term of Object.keys(voter)) assert.equal(shown({ [term]: 1 }), undefined, term);
 });
+
+test("a leaf that refuses a change proves nothing of the vote that stands", () => {
+  const eras = { events: () => [decode("Event", encode("Event", { refused: { revoked: [{ job: 7, turn: 1, weight: 5 }] } }))] };
+  const shown = (turn) => Evidence.prototype.refusalOf.call({ eras }, { poll: 7, serial: 0, group: 0, weight: 5, turn }, {});
+  assert.deepEqual([0, 1, 2].map(shown), [undefined, "revoked", undefined]);
+});

@@ -163,6 +163,9 @@ func TestSealsReadTheSame(t *testing.T) {
 				signs := 1 + random.Uint32N(15)
 				job.Sealed.Troubles = append(job.Sealed.Troubles, &api.Trouble{Url: g.Url, Absent: signs&1 != 0, Unreachable: signs&2 != 0, GivenUp: signs & 4, Awaited: signs & 8})
 			}
+			if random.IntN(2) == 0 { // as in edition 5, when the cap has kept somebody out
+				job.Sealed.Troubles = append(job.Sealed.Troubles, &api.Trouble{GivenUp: 3})
+			}
 		}
 		cases, want = append(cases, object{"job": asJSON(job), "notes": encoded}), append(want, seal.Examine(job, notes).Sentences())
 	}
