@@ -32,7 +32,8 @@ Some rules hold only for polls requested under edition 5, so an auditor must be 
 | **`Event.job_edition`, beside the request in its leaf** | **Chosen.** Every proof of the poll has it, and 3.1 passes over what it does not know in an `Event` |
 
 Records carry it as `Job.edition`, but for an archive's `poll.json`. Both audits of 3.1 passed three archives of edition 5: one that was extended, one that was closed early, and one
-whose cap kept a voter out, of which they warned. They refused one that was set aside, by the name of its field. Their live audits, and 3.1's nodes, have not met edition 5 yet.
+whose cap kept a voter out, of which they warned. They refused one that was set aside, by the name of its field. On a network of processes that had gone on to edition 5, 3.1's commands made a poll, voted, read its result, exported it, and audited it and the log, and its second verifier passed a quick audit.
+The upgrade trial, from this build in edition 4, completed 32 polls of 32. No node of 3.1 has met edition 5 yet.
 
 ## Rules that are built
 

@@ -75,6 +75,9 @@ func TestAPollIsSetAsideOnlyIfItSaidSoAndIsShort(t *testing.T) {
 		return spec
 	}
 	w.expectRefusal(w.request("alice", spec(true)), "Malformed")
+	if _, err := w.state.Quote(spec(true), w.now); api.ReasonOf(err) != api.Reason_REASON_MALFORMED {
+		t.Errorf("edition 4 quotes it, with %v", err)
+	}
 	w.must(beginEdition(rules.FifthEdition))
 	plain, enough, closed, short := w.keyed(spec(false)), w.keyed(spec(true)), w.keyed(spec(true)), w.keyed(spec(true))
 	w.expectVerdicts(w.bundle("a", rowOf(plain, 0, 0), rowOf(enough, 0, 0), rowOf(enough, 1, 0), rowOf(closed, 0, 0), rowOf(short, 0, 0)), "", "", "", "", "")
