@@ -14,6 +14,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
 // An entrance is "quorumglass signin", with a real provider.
@@ -168,7 +169,7 @@ func TestMembersOfAConsolesStandingRollSignIn(t *testing.T) {
 	e := o.startSignin(t, o.browser, "--console", o.dir, "--roll-id", "1")
 	e.restart("QUORUMGLASS_PASSPHRASE=" + o.passphrase())
 	ann := e.signIn("ann", member(0), true)
-	if ann.givenLink() != links[0] {
+	if ann.givenLink() != organising.NamedLink(links[0], member(0)) {
 		t.Error("she has another link than the console's")
 	}
 	ann.click("#vote")
