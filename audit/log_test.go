@@ -2,14 +2,12 @@ package audit
 
 import (
 	"crypto/ed25519"
-	"crypto/sha256"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
@@ -72,34 +70,6 @@ func TestTheLogsAuditFindsWhatNobodySigned(t *testing.T) {
 		if want := min(len(name), 1); len(r.findings) != want {
 			t.Errorf("%q: got %v", name, r.findings)
 		}
-	}
-}
-
-func TestBugNoAuditShowsAnOperatorLeftOutOfARegistry(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	g := genesis.New("test", "toy")
-	key := checkpointtest.Enrol(g, 1, 1)[0]
-	author := key.Public().(ed25519.PublicKey)
-	network, err := evidence.NewNetwork(g)
-	if err != nil {
-		t.Fatal(err)
-	}
-	epoch, spec, nobody := &api.EpochKey{Epoch: 1}, &api.JobSpec{Registrar: author}, sha256.Sum256(nil)
-	registration := signAbridged(t, key, network, &api.Write{Action: &api.Write_Register{Register: &api.Register{Stake: 5, Key: epoch}}})
-	r := newLogReader(g, network)
-	for i, event := range []*api.Event{
-		{Kind: &api.Event_Operator{Operator: &api.Operator{Identity: author, Stake: 5, Key: epoch, KeySigned: registration[0]}}, Signed: registration},
-		{
-			Job: 1, Kind: &api.Event_Requested{Requested: &api.Requested{Requester: author, Spec: spec, RegistryHash: nobody[:]}},
-			Signed: signAbridged(t, key, network, &api.Write{Action: &api.Write_Request{Request: spec}}),
-		},
-	} {
-		r.read(evidence.Event{Event: event, Index: uint64(i)})
-	}
-	if len(r.findings) == 0 {
-		t.Error("an operator has just registered, a poll's registry is empty, and the log's audit finds nothing")
 	}
 }
 

@@ -8,51 +8,42 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 - [A removed member's link could still change its vote](ended-link-changes-its-vote.md)
 - [A member was turned away for their weight, and nothing warned](turned-away-with-no-warning.md)
-- [Faults across a close lose voters, or leave no warning](faults-across-a-close.md)
-- [A change from another device was lost unwarned](change-from-another-device.md)
 - [A voter with a ticket who falls silent early leaves no warning](silent-ticket-holder.md)
-- [A gateway that is partly cut off or slow has a sound one named](faulty-gateway-has-a-sound-one-named.md)
-- [Seals come late amid replicas' faults](seals-late-amid-replicas-faults.md)
-- [A kill just after a payment's report made the same command pay again](paid-twice-after-the-report.md)
-- [A snapshot that nobody declares is not counted as a lost disk](undeclared-snapshot.md)
+- [A change from another device was lost unwarned](change-from-another-device.md)
 - [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
 - [Gateways that lag get more requests, and so lag more](lag-feeds-itself.md)
-- [Voters who came in a handover's pause got no ticket](handover-stops-tickets.md)
 - [Replicas that restart together can take over 2 s to serve, and voters in line are lost](slow-restart-loses-voters.md)
 - [Shares were put off in a rush that was no overload](shares-put-off-without-an-overload.md)
 - [An election takes the key window of a late draw](election-after-a-late-draw.md)
 - [Replicas that stop applying can have the members of a short window blamed](lag-blames-a-short-window.md)
-- [The ledger's fault can have a sound gateway called absent](sound-gateway-is-called-absent.md)
+- [Four waits at gateways and boxes](waits-at-gateways-and-boxes.md)
+- [What liars can still do, and other leads that now have tests](what-liars-can-still-do.md)
+- [Settings that an open wide poll forbids are reported as unsettled](refused-settings-called-unsettled.md)
+- [A gateway that is partly cut off or slow has a sound one named](faulty-gateway-has-a-sound-one-named.md)
 - [A replica waited 3 s at its gate for a peer that had just failed](gate-waits-for-a-failed-peer.md)
+- [A summary of members by address is taken for a second roll](summary-sheet-taken-for-a-roll.md)
 - [The tally takes three or four round trips more than in version 2](tally-waits-for-the-boxes.md)
 - [Two limits on a receipt are missed by up to a fifth of a second](receipts-past-their-limits.md)
-- [Ballots in line are lost to an outage that lasts until the close + G](outage-that-outlasts-the-seal.md)
+- [A vote for a motion that ended unseen was counted in another](guess-missed-an-ended-motion.md)
+- [Seals come late amid replicas' faults](seals-late-amid-replicas-faults.md)
+- [Faults across a close lose voters, or leave no warning](faults-across-a-close.md)
 - [A voter whose ticket is slow to come can be lost with its gateway](slow-ticket.md)
 - [A replica that restarts while another is down may wait for it](restart-while-another-is-down.md)
 - [A liar and a replica that is down keep a restarted gateway from learning the time](liar-hides-the-time.md)
 - [A lone replica that outlives every gateway and member blames nobody](lone-replica-outlives-everybody.md)
 - [The ledger's own delay can excuse members who really were absent](dead-committee-is-excused.md)
+
+## Mended since, now a stated limit, or only in earlier versions
+
+- [A snapshot that nobody declares is not counted as a lost disk](undeclared-snapshot.md)
+- [Voters who came in a handover's pause got no ticket](handover-stops-tickets.md)
+- [The ledger's fault can have a sound gateway called absent](sound-gateway-is-called-absent.md)
+- [Ballots in line are lost to an outage that lasts until the close + G](outage-that-outlasts-the-seal.md)
 - [A second answer was told that it was counted](second-answer-said-counted.md)
 - [Ordinary input was refused or garbled](ordinary-input-refused-or-garbled.md)
 - [A member whose keys folder is read-only gives no share](read-only-keys-give-no-share.md)
-- [What liars can still do, and other leads that now have tests](what-liars-can-still-do.md)
-- [A vote for a motion that ended unseen was counted in another](guess-missed-an-ended-motion.md)
-- [Four waits at gateways and boxes](waits-at-gateways-and-boxes.md)
 - [Of two changes that waited out an outage, the earlier could replace the later](earlier-change-replaces-the-later.md)
-- [Settings that an open wide poll forbids are reported as unsettled](refused-settings-called-unsettled.md)
-- [A sign-in site that is cut off keeps a dropped gateway](cut-off-sign-in-keeps-a-gateway.md)
-- [One mistyped weight had the others' thousands read as decimals](one-typo-divided-the-weights.md)
-- [A motion whose sides were whole phrases was carried by its noes](motion-carried-by-its-noes.md)
-- [A motion in the right order is refused if its "for" is a denial](right-motion-refused.md)
-- [Commas beside a currency sign are misjudged](commas-beside-a-currency-sign.md)
-- [A summary of members by address is taken for a second roll](summary-sheet-taken-for-a-roll.md)
-
-These have no test yet:
-
 - [Three changes that began just before a close were lost with no warning](late-commands-lost-unwarned.md)
-
-## Mended since, or only in earlier versions
-
 - [A locked result was lost with the retention](locked-result-lost-with-the-retention.md)
 - [With one replica lying and another out, a poll is late to fail](liar-and-absent-replica-delay-a-failure.md)
 - [A lasting refusal had no proof](refusal-had-no-proof.md)

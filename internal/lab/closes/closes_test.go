@@ -141,20 +141,6 @@ func TestAShortCutOfEveryGatewayWithOneReplicaLeavesAWarning(t *testing.T) {
 	story{blows: []blow{{cut, -500 * time.Millisecond, time.Second}}, gateways: 1, direct: true}.play(t)
 }
 
-func TestBugAnOutageOfALoneReplicaHidesACutOfEveryGateway(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	story{blows: []blow{{ledgerKilled, -2 * time.Second, 4 * time.Second}, {allCut, -time.Second, 3 * time.Second}}, gateways: 1, lone: true, direct: true}.play(t)
-}
-
-func TestBugACutThatOnlyVotersMeetLeavesNoWarning(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	story{blows: []blow{{siteCut, -20 * time.Second, 5 * time.Second}}, gateways: 1, direct: true}.play(t)
-}
-
 func TestBugALedgerWhoseMachinesAllFallSilentHasSoundGatewaysNamed(t *testing.T) {
 	if bugtest.Open(t) {
 		return

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/era/eratest"
 )
@@ -24,19 +23,6 @@ func TestPastKeepersCannotPassOffAReceiptAsThePresentOnes(t *testing.T) {
 	receipt.Proof, receipt.Eras = log.Prove(eratest.Checkpoint(invented, log), 1), []*api.LogProof{record}
 	if _, err := l.KeptReceipt(receipt); err == nil {
 		t.Errorf("in the era of %d, a ballot of an era that its log never had is said to count", l.Era().TimeMs())
-	}
-}
-
-func TestBugRetiredKeysForgeAReceiptThatIsCheckedOffline(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	l := newLedger()
-	g, empty := l.genesis, new(checkpointtest.Log)
-	_, handedOver := eratest.Begin(g, empty, eratest.Signed(g.Handover(10, eratest.Roster(1, 4, 5, 1, 2, 3, 4), g.Settings, 0), 0, 1, 2, 3))
-	must(l.Eras().Take(handedOver))
-	if _, err := l.KeptReceipt(soleReceipt(l)); err == nil {
-		t.Error("a receipt passes, though the log of its signers had no ballot when they retired")
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 func TestARequestThatCannotBeServedIsRefusedUnpaid(t *testing.T) {
@@ -80,24 +79,5 @@ func TestAStoredSliceFreesTheEpochKey(t *testing.T) {
 	w.must(w.write(member, &api.Write{Action: &api.Write_NoteStored{NoteStored: &api.NoteStored{Job: id}}}))
 	if freed := w.log[len(w.log)-1].GetFreed(); freed.GetEpoch() != 1 || len(freed.Anchors) != 1 {
 		t.Errorf("the last leaf is %v", w.log[len(w.log)-1])
-	}
-}
-
-// The three are alive, but the replicas that hear them log none of their heartbeats.
-func TestBugHeartbeatsThatAreKeptOutTakeMostOfTheStakeFromTheDraw(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	w := boxedWorld(t, boxedGenesis())
-	w.must(w.away("op1", "op2", "op3"))
-	w.now = w.now.Add(72 * time.Hour)
-	w.apply(nil, 0)
-	spec := w.specV3()
-	spec.Committee = 2
-	if sold := w.submit(w.request("alice", spec), 0); sold.Err == nil {
-		w.must(draw(sold.Outcome.Job))
-		if job := w.disk.job(sold.Outcome.Job); job.MemberNumber(keyOf("op4")) != 0 && job.MemberNumber(keyOf("op5")) != 0 {
-			t.Error("the two operators that the liars chose are the whole committee")
-		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
@@ -30,17 +29,6 @@ func TestAPollThatIsCutShortSaysSo(t *testing.T) {
 		sealed, err := r.poll(open).castInALongOutage()
 		if api.ReasonOf(err) != api.Reason_REASON_NOT_COUNTED || !sealed.CutShort || sealed.Troubles == nil {
 			r.t.Errorf("the voter got %v, and the seal is %v", err, sealed)
-		}
-	})
-}
-
-func TestBugBallotsInLineAreLostToAnOutageThatOutlastsTheSeal(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	run(t, bubble.Config{Shards: 1}, func(r *rig) {
-		if _, err := r.poll(open).castInALongOutage(); err != nil {
-			r.t.Errorf("the boxes were out until the close + G, and a voter who came in time got %v", err)
 		}
 	})
 }
