@@ -30,7 +30,7 @@
 | of 3.1 | 11,022; 13,079 | 102,000; 123,000 |
 | that back off | 8,233; 12,139; 13,562 | 139,000; 97,000; 83,000 |
 
-So by itself it gains no receipts that this machine's noise lets us see. It saved connections in two runs of three.
+So by itself it gains no receipts that this machine's noise lets us see. It saved connections in two runs of three. A last run, with [proofs left to the boxes](../proofs-at-the-boxes.md) too, had 13,795 receipts on 84,000 connections.
 
 **Cost.** In a large poll, voters can come back up to 16 s after their gateways do. A newcomer can be turned away, and the results of polls that close then [warn](opening-rush-left-no-warning.md). The accept queue still fills, since the goroutine that accepts has no priority.
 

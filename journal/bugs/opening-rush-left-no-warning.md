@@ -24,8 +24,9 @@ A poll that failed gave the warning only in the audits and the explorer. Now its
 | with the warning | 12,000 | 1 | 1 | 0 |
 | and [the new pool](crowd-outnumbers-the-connections.md) | 14,000 | 8 | 4 | 0 |
 | | 10,000 | 5 | 3 | 0 |
+| and all later changes | 12,000 | 3 | 2 | 0 |
 
-All five results warned in each of the last three runs, so seven of 15 warned though they lost nobody.
+All five results warned in each of the last four runs, so ten of 20 warned though they lost nobody. In the lab's `small-opening`, whose voters have their own TLS connections, nine results of 11 warned, and those were the nine that lost voters.
 
 **False warnings.** Two polls closed under each of these, at a gateway with one core.
 
