@@ -13,11 +13,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/net/boxclient"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/node/box"
 	"github.com/quorumglass/quorumglass/internal/node/box/disktest"
@@ -25,6 +27,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 const (
@@ -66,6 +69,7 @@ func run(t *testing.T, config bubble.Config, test func(*rig)) {
 	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
 		r.t, r.Network = t, n
 		r.gateway = r.newGateway(must(n.Gateways[0].Identity()))
+		r.bearWitness(must(n.Gateways[0].Identity()))
 		for _, node := range n.Nodes() {
 			if node != n.Gateways[0] {
 				node.Start()
@@ -77,6 +81,15 @@ func run(t *testing.T, config bubble.Config, test func(*rig)) {
 		})
 		test(r)
 	})
+}
+
+// bearWitness tells the replicas that the listed gateway, which the rig plays, has no checkpoint. Their gates would wait for it.
+func (r *rig) bearWitness(identity ed25519.PrivateKey) {
+	ctx, dialer := r.t.Context(), transport.Dialer{Identity: identity, Network: r.Net.NewHost().Dial}
+	for _, replica := range r.Genesis.Replicas {
+		service := apiconnect.NewWitnessServiceClient(dialer.Client(ed25519.PublicKey(replica.Key)), "https://"+replica.Address, rpc.ClientOptions())
+		go sleep.Every(ctx, 100*time.Millisecond, func(time.Duration) { service.ShowCheckpoint(ctx, new(api.ShowCheckpointRequest)) })
+	}
 }
 
 func (r *rig) check(err error) {
