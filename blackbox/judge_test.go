@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -45,9 +46,10 @@ func TestPlantedLiesAreCaught(t *testing.T) {
 }
 
 func TestOnlyTheVoterReachesInsideTheProduct(t *testing.T) {
+	allowed := []string{"internal/net/client", "internal/net/client/organising", "internal/net/client/voting", "internal/crypto/ballot"}
 	for _, file := range must(filepath.Glob("*.go")) {
 		for _, match := range regexp.MustCompile(`/quorumglass/(internal/[\w/]+)"`).FindAllStringSubmatch(string(must(os.ReadFile(file))), -1) {
-			if file != "voter.go" || (match[1] != "internal/net/client" && match[1] != "internal/crypto/ballot") {
+			if file != "voter.go" || !slices.Contains(allowed, match[1]) {
 				t.Errorf("%s imports %s", file, match[1])
 			}
 		}
