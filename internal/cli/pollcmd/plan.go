@@ -293,7 +293,7 @@ func checkNotCut(node *yaml.Node, key string) error {
 var bareInteger = regexp.MustCompile(`^(0|-?[1-9]\d*)$`)
 
 // checkNoSplitNumber refuses a comma between two digits, as in [$1,500, $2,750], which may be within a number or between
-// two. Only a list of bare integers with no space after any comma, as [10,20,50], is taken as it stands.
+// two. Only a list of bare integers with no space after any comma, as [10,20,50], is taken as it stands, unless it may have thousands.
 func checkNoSplitNumber(items []*yaml.Node) error {
 	var split *yaml.Node
 	var text string
@@ -308,10 +308,20 @@ func checkNoSplitNumber(items []*yaml.Node) error {
 			split, text = right, left.Value+","+right.Value
 		}
 	}
-	if split == nil || isBare {
+	if split == nil || (isBare && !mayHaveThousands(items)) {
 		return nil
 	}
 	return fmt.Errorf("line %d: %q would be split at its comma; put the whole text in quotes, or a space after a comma between two", split.Line, text)
+}
+
+// mayHaveThousands is true of bare integers such as [1,500,2,750], where a later one has three digits and they neither rise nor fall.
+func mayHaveThousands(integers []*yaml.Node) bool {
+	rising := func(a, b *yaml.Node) int {
+		return cmp.Or(cmp.Compare(len(a.Value), len(b.Value)), cmp.Compare(a.Value, b.Value))
+	}
+	falling := func(a, b *yaml.Node) int { return rising(b, a) }
+	return slices.ContainsFunc(integers[1:], func(n *yaml.Node) bool { return len(n.Value) == 3 && n.Value[0] != '-' }) &&
+		!slices.IsSortedFunc(integers, rising) && !slices.IsSortedFunc(integers, falling)
 }
 
 var leadingZero = regexp.MustCompile(`^[-+]?0[\d_]`)
