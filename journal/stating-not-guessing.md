@@ -14,12 +14,12 @@ Wording is given by name. A list is taken only as Yes, No, Abstain or For, Again
 
 ## The decimal mark
 
-A text cell with one mark and three digits after it needs the mark stated. No other row is evidence: `0.75` beside `1.200` was how one typo came to divide a roll by a thousand. A cell with one reading needs nothing, such as `0.125`, `1.5`, `1,200.5` or a workbook's number. The refusal comes once, with the first row and both readings, where it came for each of 40 rows. A register keeps the mark for later files. Our own files write 1.125 as `1.1250`, so that no kept mark can misread them.
+A text cell with one mark and three digits after it needs the mark stated. No other row is evidence: `0.75` beside `1.200` was how one typo came to divide a roll by a thousand. A cell with one reading needs nothing, such as `0.125`, `1.5`, `1,200.5` or a workbook's number. The refusal comes once, with the first row and both readings, where it came for each of 40 rows. A register keeps the mark for later files [with the same separator](bugs/kept-mark-misread-a-later-file.md). Our own files write 1.125 as `1.1250`, so that no kept mark can misread them.
 
 **Cost.** A roll of true thousandths, such as `12.5 33.333`, needs one flag or one click.
 
 ## Commas in YAML
 
-An unquoted comma between two digits is refused, in a list of texts or between braces. A list of bare integers with no spaces is spared, since `[10,20,50]` is common. So `[1,500,2,750]` is still four options, as YAML says; the terms show them before the payment. `[1,500, 2,750]` and `[1,000,2,000]` are refused.
+An unquoted comma between two digits is refused, in a list of texts or between braces. A list of bare integers with no spaces is spared, since `[10,20,50]` is common. `[1,500, 2,750]` and `[1,000,2,000]` are refused. At first that left `[1,500,2,750]` as four options, as in version 3.1. Such a list is now refused if a later item has three digits and the items neither rise nor fall. Refusing all with three digits would have refused `[100,200,500]`. The rule only ever refuses, and its cost is a space after each comma of `[101,205,103]`. `[1,500]` is still two options, since one would be no choice.
 
 Refusing every unquoted text in brackets would have refused `[Ada, Bram]`, which every guide has.

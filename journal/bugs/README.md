@@ -71,6 +71,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [`roll replace` replaced twice after a signal](replaced-twice-after-a-signal.md)
 - [One person got two links that both counted](one-person-got-two-links.md)
 - [One person in a first roll, under two spellings of a mailbox, got two votes](one-mailbox-voted-twice.md)
+- [Two spellings of a mailbox, after the first roll](second-spelling-after-the-first-roll.md)
 - [An update of a roll gave a second vote](update-gave-a-second-vote.md)
 - [A member can have a second pass that no register or console sees](second-pass-that-no-register-sees.md)
 - [One `--reference` paid for two polls](reference-pays-twice.md)
@@ -113,6 +114,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Pages said what was no longer so, or stood in a voter's way](pages-untruths-and-obstacles.md)
 - [The console's errors of saving outlive their cause](save-errors-outlive-their-cause.md)
 - [A meeting's screens and rules disagreed: set aside, the quorum, an extension](set-aside-quorum-and-extension.md)
+- [A motion that version 3.1 had set aside came back to the floor](old-set-aside-mark-was-dropped.md)
 - [One poll's opening rush shut out others' voters, with no warning](opening-rush-left-no-warning.md)
 - [A crowd that outnumbered the connections stopped receipts](crowd-outnumbers-the-connections.md)
 - [Large cookies shut a voter out](large-cookies.md)
@@ -121,6 +123,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A shared phone voted as another member](shared-phone-voted-as-another.md)
 - [Older browsers, no storage, a slow clock and escaped links kept voters out](odd-browsers-and-links.md)
 - [One mistyped weight had the others' thousands read as decimals](one-typo-divided-the-weights.md)
+- [A kept decimal mark divided a later file's weights by a thousand](kept-mark-misread-a-later-file.md)
 - [One owner's flats were called duplicates](flats-called-duplicates.md)
 - [Commas beside a currency sign are misjudged](commas-beside-a-currency-sign.md)
 - [A motion in the right order is refused if its "for" is a denial](right-motion-refused.md)

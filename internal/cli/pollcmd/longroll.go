@@ -40,7 +40,7 @@ func (r *rollSource) readList(atOnce int) (*roll.List, rollView, error) {
 			return take(v.Roll, v.Form)
 		})
 	}
-	list, err := roll.NewList(parts, r.Decisions)
+	list, err := roll.NewList(parts, r.decided())
 	if command.Is[roll.Problems](err) && !command.Is[command.UsageError](err) {
 		err = r.refusal(err, "")
 	}

@@ -104,6 +104,7 @@ var obstacleWords = map[rollchange.Obstacle]struct{ what, hint string }{
 	rollchange.HolderUnknown:   {"voter number {number} has been given out, and {file} does not say to whom", nameLatest},
 	rollchange.HasNumber:       {"{row}{voter} has voter number {number} already", "delete the row; a lost pass is replaced with --replace {number}"},
 	rollchange.Namesake:        {"{row}this newcomer has a name or address like that of the voter {voter}, who could get a second pass", "if it is one person, use --replace with --address; if they are two, give --different-people"},
+	rollchange.TwoSpellings:    {"{row}{voter} and an earlier row have two spellings of one mailbox, so one person may vote twice", "delete one of the rows, or give --different-people if they are two people"},
 	rollchange.HasLink:         {"{row}{voter} has a pass already", "delete the row"},
 	rollchange.AddressTaken:    {"{voter} is another voter's address, so the pass was not revoked", ""},
 	rollchange.InNoGroup:       {"{voter} is in none of the poll's groups", "give --group, or a roll whose group column has one of: {groups}"},

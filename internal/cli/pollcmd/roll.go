@@ -100,7 +100,7 @@ var settling = map[roll.Doubt]string{
 	roll.UnreadNumbers: "name the column of weights with --weight-column, or give --weight-column none for a weight of 1",
 	roll.MayBeTotals:   "delete any row of totals, and give --no-totals if those that are left are voters",
 	roll.UnclearMark:   "give --decimal-mark point if 1,200 is twelve hundred and 1.200 is 1.2, or --decimal-mark comma if it is the other way round",
-	roll.SameMailbox:   "delete one of the rows, or give --different-people if they are two people",
+	roll.SameMailbox:   "delete one of the rows, or spell both alike and give --add-up-weights; or give --different-people if they are two people",
 	roll.SimilarGroups: "write the name in one way, or give --groups-as-written if they are two groups",
 }
 
@@ -180,7 +180,8 @@ func (r *rollSource) readSheet(sheet *roll.Sheet) (rollView, error) {
 		voters = voters.Rounded(int(r.RoundWeights))
 	}
 	v := newRollView(r.Roll, sheet, layout, voters)
-	v.read.RoundWeights, v.read.RoundDecimals, v.read.DecimalMark = r.RoundWeights, r.roundDecimals(), layout.Mark
+	v.read.RoundWeights, v.read.RoundDecimals, v.read.DifferentPeople = r.RoundWeights, r.roundDecimals(), r.decided().DifferentPeople
+	v.read.DecimalMark, v.read.Separator = layout.Mark, sheet.Separator
 	v.Skipped, v.Hidden, v.AddedUp = slices.Compact(skipped), hidden, sheet.Size(layout)-len(voters)
 	err = v.rescale(voters.FewestDecimals(form.Decimals))
 	return v, err
@@ -193,7 +194,7 @@ func (r *rollSource) layout(sheet *roll.Sheet) (roll.Layout, error) {
 	}
 	layout, err := sheet.Layout(sheet.Like(r.first, choice))
 	layout.Decimals, layout.Round, layout.AddUp = roll.MaxDecimals, r.RoundWeights > 0, r.AddUpWeights
-	layout.Mark = cmp.Or(r.DecimalMark, r.first.DecimalMark)
+	layout.Mark = cmp.Or(r.DecimalMark, r.first.MarkFor(sheet))
 	if decimals := r.roundDecimals(); decimals != nil {
 		layout.Decimals, layout.Round = counting.Decimals(*decimals), true
 	}
@@ -208,8 +209,16 @@ func (r *rollSource) roundDecimals() *uint32 {
 	return r.first.RoundDecimals
 }
 
-func (r *rollSource) doubts(sheet *roll.Sheet, layout roll.Layout, voters roll.Roll) roll.Problems {
+// decided does not ask again about the mailboxes that members share, since the flag that answers would also
+// waive the checks on newcomers. Those checks find any newcomer who shares one.
+func (r *rollSource) decided() roll.Decisions {
 	decided := r.Decisions
+	decided.DifferentPeople = decided.DifferentPeople || r.first.DifferentPeople
+	return decided
+}
+
+func (r *rollSource) doubts(sheet *roll.Sheet, layout roll.Layout, voters roll.Roll) roll.Problems {
+	decided := r.decided()
 	decided.WeightChosen = r.WeightColumn != "" || r.first.LeftUnread(sheet.Columns(layout).Unread)
 	return sheet.Doubts(layout, voters, decided)
 }

@@ -83,6 +83,7 @@ var standingWords = map[rollchange.Obstacle]struct{ what, hint string }{
 	rollchange.OpenPollFull: {"poll {count} is open, and has no room for so many more voters or so much more weight", "wait for its close; a poll gets more room with --spare and --max-weight"},
 	rollchange.Exposed:      obstacleWords[rollchange.Exposed],
 	rollchange.Overtaken:    obstacleWords[rollchange.Overtaken],
+	rollchange.TwoSpellings: {"{voter} and an earlier row have two spellings of one mailbox, so one person may vote twice", "delete one of the rows, or give --different-people if they are two people"},
 }
 
 // explain is explainObstacle for a standing roll.

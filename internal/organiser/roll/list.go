@@ -55,7 +55,7 @@ func NewList(parts Parts, decided Decisions) (*List, error) {
 		l.Size, l.Breakdowns, l.Decimals = l.Size+len(voters), form.Breakdowns, max(l.Decimals, form.Decimals)
 		for _, v := range voters {
 			key := v.Key()
-			keys = append(keys, maphash.String(seed, v.inbox()))
+			keys = append(keys, maphash.String(seed, v.Inbox()))
 			fmt.Fprintln(checksum, len(key), key, v.Weight, form.Decimals, v.Group)
 			if !isSeen[v.Group] {
 				firsts, isSeen[v.Group] = append(firsts, v), true
@@ -96,7 +96,7 @@ func (l *List) checkRepeats(seed maphash.Seed, keys []uint64, decided Decisions)
 	r := reading{sheet: new(Sheet), rowOf: map[string]int{}}
 	seen := households{}
 	return l.Each(func(_ uint32, v Voter) error {
-		if !suspect[maphash.String(seed, v.inbox())] {
+		if !suspect[maphash.String(seed, v.Inbox())] {
 			return nil
 		}
 		if r.checkIdentity(v); r.problems == nil && !decided.DifferentPeople {

@@ -2,6 +2,7 @@ package roll
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -43,8 +44,8 @@ func splitAddress(address string) (account, tag, domain string) {
 	return account, tag, domain
 }
 
-// inbox is the same for voters whose mail probably arrives in one place. For one with no address, it is their key.
-func (v Voter) inbox() string {
+// Inbox is the same for voters whose mail probably arrives in one place. For one with no address, it is their key.
+func (v Voter) Inbox() string {
 	if v.Email == "" {
 		return v.looseKey()
 	}
@@ -85,7 +86,7 @@ type households map[string]*household
 
 // check adds a doubt if the voter may have been seen under another spelling of their address.
 func (all households) check(v Voter, doubts *Problems) {
-	inbox := v.inbox()
+	inbox := v.Inbox()
 	if all[inbox] == nil {
 		all[inbox] = &household{byTag: map[string]Voter{}, byName: map[string]Voter{}}
 	}
@@ -95,12 +96,24 @@ func (all households) check(v Voter, doubts *Problems) {
 	}
 }
 
+// Respelt returns a voter who may be in an earlier row too, under another spelling of their address. Rows need not be set.
+func (r Roll) Respelt() (_ Voter, found bool) {
+	numbered := slices.Clone(r)
+	for i := range numbered {
+		numbered[i].Row = i
+	}
+	if doubts := numbered.sameMailboxes(); doubts != nil {
+		return r[doubts[0].Row], true
+	}
+	return Voter{}, false
+}
+
 // sameMailboxes returns a doubt for each of the first few voters who may be in an earlier row too.
 func (r Roll) sameMailboxes() (doubts Problems) {
 	const most = 50
 	inboxes, voters := make([]string, len(r)), map[string]int{}
 	for i, v := range r {
-		inboxes[i] = v.inbox()
+		inboxes[i] = v.Inbox()
 		voters[inboxes[i]]++
 	}
 	seen := households{}

@@ -72,6 +72,9 @@ func (d *draft) checkNewcomers() error {
 	if err := d.suspects.check(newcomers); err != nil {
 		return err
 	}
+	if v, found := newcomers.Respelt(); found {
+		return Error{Obstacle: TwoSpellings, Voter: v}
+	}
 	if isPollOpen && len(newcomers) > 1 && slices.ContainsFunc(d.changes, memberChange.isSuccession) { // one of them is the successor
 		return Error{Obstacle: MayHaveMoved, Count: d.Open[0].Number}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
 // A draft is a change that is being worked out.
@@ -20,6 +21,8 @@ type draft struct {
 	// doubted are those whose link another copy of the store has changed.
 	doubted  []Member
 	suspects *suspects
+	// sharers are the members whose mail goes to the inbox of a renewal's address.
+	sharers []Member
 
 	// changes has those with a number first, and then the newcomers.
 	changes []memberChange
@@ -52,9 +55,14 @@ func newDraft(r Roll, request Request) *draft {
 	} else {
 		d.heads, d.suspects = &Headcount{crowds: organising.Crowds{}, groups: r.Job.Spec()}, newSuspects(request.Join, r.Corrected)
 	}
-	isNamed := request.keys()
+	isNamed, inbox := request.keys(), request.Renew.inbox()
+	count := func(v Member) {
+		if d.heads.Add(v); inbox != "" && v.Weight > 0 && v.Inbox() == inbox {
+			d.sharers = append(d.sharers, v)
+		}
+	}
 	for v := range r.Members {
-		d.heads.Add(v)
+		count(v)
 		switch key := v.Key(); {
 		case isNamed[key], v.Email == "" && request.Renew != nil && request.Renew.DropsEmail: // whose name may then be another's key
 			d.listed[key] = v
@@ -69,7 +77,7 @@ func newDraft(r Roll, request Request) *draft {
 	}
 	for _, v := range r.Recalled {
 		nobody := Member{ID: r.Job.Spec().GetMaxVoters(), Voter: v}
-		d.heads.Add(nobody)
+		count(nobody)
 		d.suspects.see(nobody)
 		d.elsewhere[v.Key()] = true
 	}
@@ -93,6 +101,15 @@ func (r Request) keys() map[string]bool {
 		keys[keyOf(r.Renew.Who)], keys[keyOf(email)] = true, true
 	}
 	return keys
+}
+
+// inbox is that of its new address. It is empty of nil.
+func (r *Renewal) inbox() string {
+	if r == nil {
+		return ""
+	}
+	email, _ := checkedAddress(r.Email) // a bad one is refused later
+	return roll.Voter{Email: email}.Inbox()
 }
 
 // checkNotListed refuses any of these whose address, or name if they have none, has another number than the one that they are given.

@@ -81,6 +81,11 @@ func (d *draft) renew(before Member) (err error) {
 		}
 		return Error{Obstacle: AddressTaken, Voter: v}
 	}
+	for _, other := range d.sharers {
+		if _, isRespelt := (roll.Roll{other.Voter, v}).Respelt(); isRespelt && other.ID != before.ID && v.Key() != before.Key() && !d.DifferentPeople {
+			return Error{Obstacle: AddressTaken, Voter: other.Voter}
+		}
+	}
 	d.reissue(before, v)
 	return nil
 }

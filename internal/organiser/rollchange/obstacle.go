@@ -58,6 +58,7 @@ const (
 	LeaversAddress
 	RemakeMustWait
 	RemakeEndsLinks
+	TwoSpellings
 )
 
 const tickDifferent = "tick “This is a different person”."
@@ -105,6 +106,7 @@ var obstacleWords = map[Obstacle]string{
 	OpenPollFull:    "Poll {count} is open, and has no room for more. Try again once it has closed.",
 	Namesake:        "{voter} has a link already, and has had this name or address, or one like it. If it is the same person, replace their link. If not, " + tickDifferent,
 	MayBeBack:       "{voter} has left, and may have voted in poll {count}, which is open. If it is the same person, add them as they were, and then replace their link. If not, " + tickDifferent,
+	TwoSpellings:    "{voter} and another newcomer have two spellings of one mailbox. If it is the same person, add them once. If not, " + tickDifferent,
 	LeaversAddress:  "{voter} was the address of a member who has left. To bring them back, add them.",
 	RemakeMustWait:  "This copy of the roll is out of date, and cannot be remade while poll {count} is open.",
 	RemakeEndsLinks: "This copy of the roll is out of date, and to remake it would end {count} links.",

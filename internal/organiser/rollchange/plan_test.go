@@ -144,6 +144,21 @@ func TestACopyThatHasMissedAChangeAddsNobody(t *testing.T) {
 	})
 }
 
+func TestALinkIsNotMovedToAnotherSpellingOfAMembersMailbox(t *testing.T) {
+	voters := roll.Roll{{Name: "Ann Ash", Email: "annash@gmail.com", Weight: 1}, {Name: "Bo Ash", Email: "bo@example.org", Weight: 1}, {Email: "cy@bücher.example", Weight: 1}}
+	forBothKinds(t, voters, func(t *testing.T, c *club) {
+		for email, want := range map[string]Obstacle{
+			"ann.ash@gmail.com":        AddressTaken,
+			"AnnAsh@googlemail.com":    AddressTaken,
+			"cy@xn--bcher-kva.example": AddressTaken,
+			"annash+bo@gmail.com":      0, // as a household does
+		} {
+			c.want(t, want, Request{Renew: &Renewal{Who: "bo@example.org", Email: email}})
+		}
+		c.want(t, 0, Request{Renew: &Renewal{Who: "annash@gmail.com", Email: "ann.ash@gmail.com"}})
+	})
+}
+
 // The organiser is careless, and answers doubts truthfully. People move, and are asked for under any address that they have had.
 func TestOnePersonHasOneNumberInAnyOrder(t *testing.T) {
 	for seed := range uint64(100) {
