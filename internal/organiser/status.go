@@ -30,6 +30,8 @@ type Status struct {
 	// MaySetAside says that it was launched with that right, and SetAside that it ended so.
 	MaySetAside bool `json:"may_set_aside,omitempty"`
 	SetAside    bool `json:"set_aside,omitempty"`
+	// MarkedAside is as in [store.Poll]. Such a motion may still be open, or have a result.
+	MarkedAside bool `json:"marked_aside,omitempty"`
 	// EndedLinksChange says that a link which has been replaced or removed can still change its vote, as before edition 5.
 	EndedLinksChange bool `json:"ended_links_change,omitempty"`
 	// Roll is the id of the standing roll, if there is one.
@@ -93,6 +95,7 @@ func summaryOf(p *Poll) Status {
 		Turnout:    Turnout{Voters: int(job.RollSize()), Voted: int(job.GetTurnout().GetBallots())},
 		MinBallots: spec.GetMinBallots(), GroupMinimum: spec.GetGroupMinimum(), Revoked: cmp.Or(job.GetFinal().GetRoll(), job.GetRoll()).GetRevoked(),
 		OpensMs: spec.GetOpensMs(), Moves: organising.Moves(job), NewsMs: newsMs(p), Locked: p.IsLocked(), Resaving: archiveAwaitsRelease(p),
+		MarkedAside: p.MarkedAside,
 	}
 	if s.Title == "" && p.InMeeting && len(p.Plan.Questions) > 0 {
 		s.Title = p.Plan.Questions[0].Text

@@ -14,6 +14,8 @@
 
 That needs edition 5. Before it the console offers no such button: the motion stays open on every screen, which is true. A form that nobody has begun to answer now gives way to the meeting's next motion.
 
+The first fix dropped the mark from the store. After an upgrade in mid-meeting, a motion that 3.1 had set aside came back to the chair's page and the room's screen, and could be shown there as carried. The stored mark is now kept. Such a motion stays off both, is listed as set aside, and its own page says that the network may still publish a count.
+
 ## The quorum was not shown while it mattered
 
 The chair saw heads, and closed at "6 of 10 have voted". The result said that it needed a weight of 10, and had 8. Weights are public as they are cast, so the chair's page, the room's screen, the turnout and the dialog now show the quorum.
@@ -26,4 +28,4 @@ The earliest close stayed at the first close. After that, *Close now* worked at 
 
 Before edition 5 it could still change its vote, and a new link was offered a change that could not work. The console now says what stands, and names each open poll in which the old link can still change a vote. The page offers neither link a change.
 
-**Tests.** `TestAChairCanEndEveryMotion`, `TestAnExtensionKeepsThePromiseToStayOpen`, `TestTheConsoleSaysWhatEndingALinkDoes`, `TestAReplacedLinksVoteStands`.
+**Tests.** `TestAChairCanEndEveryMotion`, `TestAMotionThatVersion31SetAsideStaysAside`, `TestAnExtensionKeepsThePromiseToStayOpen`, `TestTheConsoleSaysWhatEndingALinkDoes`, `TestAReplacedLinksVoteStands`.

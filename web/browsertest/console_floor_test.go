@@ -2,11 +2,16 @@ package browsertest
 
 import (
 	"context"
+	"database/sql"
+	"errors"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
+	_ "github.com/ncruces/go-sqlite3/driver"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
@@ -120,6 +125,43 @@ func TestAChairCanEndEveryMotion(t *testing.T) {
 		t.Error("the result does not fit the room's screen")
 	}
 	room.photograph("room-no-quorum")
+}
+
+// Version 3.1 set a motion aside by a mark in its store, while the network went on taking votes.
+func TestAMotionThatVersion31SetAsideStaysAside(t *testing.T) {
+	o := newSmallOffice(t, devnet.Config{})
+	links := o.makeRoll(5)
+	o.click("#tab-meeting", "#more")
+	meeting := o.hash()
+	o.fill("motion-text", "Poorly attended", "motion-min_ballots", "3")
+	o.click("#open-voting", "#confirm")
+	o.await("#motion-state", "Voting is open")
+	must(t, o.castIn(2, links[0], 0))
+
+	o.kill()
+	db, err := sql.Open("sqlite3", filepath.Join(o.dir, "console.sqlite"))
+	must(t, err)
+	_, err = db.Exec(`UPDATE polls SET record = json_set(record, '$.set_aside', json('true')) WHERE record ->> '$.in_meeting'`)
+	must(t, errors.Join(err, db.Close()))
+	wantItAside := func() {
+		t.Helper()
+		o.visit(meeting)
+		o.await("#meeting table", "Poorly attended")
+		if page := o.text("#meeting"); !strings.Contains(page, "Poorly attendedSet aside") || strings.Count(page, "Poorly attended") > 1 {
+			t.Fatalf("the chair's page says: %s", page)
+		}
+		o.opened("#room").await(".room", "No vote is open yet")
+	}
+	o.startConsole()
+	wantItAside()
+
+	must(t, o.castIn(2, links[1], 0))
+	must(t, o.castIn(2, links[2], 0))
+	o.click("#meeting table a", "#tab-turnout")
+	o.await("main", "3 of 5")
+	o.click("#close-early", "#confirm")
+	o.await("main:has(#answers) .notice", "You set this motion aside")
+	wantItAside()
 }
 
 func TestOneDraftHoldsUpNoOtherAndARestoreNamesWhatItDrops(t *testing.T) {

@@ -55,6 +55,8 @@ type Poll struct {
 	Admitted organising.Size `json:"admitted,omitzero"`
 	// Called is the ID of the last callback that was taken, or that nobody was owed.
 	Called string `json:"called,omitempty"`
+	// MarkedAside says that version 3.1 set the motion aside, which the network was not told.
+	MarkedAside bool `json:"set_aside,omitempty"`
 	// CallbackURL is only in a register. A console has one for all its polls.
 	CallbackURL string `json:"callback_url,omitempty"`
 

@@ -137,7 +137,7 @@ function agendaCard(roll, polls) {
 async function votesCard(polls, readResult) {
   /** @param {Status} poll */
   const verdict = async (poll) => {
-    if (!poll.has_result || !poll.in_meeting || poll.locked) return stagePill(poll);
+    if (!poll.has_result || !poll.in_meeting || poll.locked || poll.marked_aside) return stagePill(poll);
     if (poll.archive.audit === "faulty") return h("span.pill.bad", "Audit failed");
     const { result: { questions: [question, ...more], quorum_met } } = await readResult(poll);
     return question.carried === undefined || more.length > 0 ? stagePill(poll) : h("strong", headlineOf(question, 1, quorum_met).lines[0]);

@@ -84,6 +84,7 @@ function stateOf(poll) {
     h("p.state", { id: "state" }, stagePill(poll), h("span.muted", poll.is_roll ? count(poll.voters, "member") : [poll.opens_ms > Date.now() && `Opens ${date(poll.opens_ms)}. `, when]),
       poll.roll && !poll.is_roll && h("a", { id: "to-roll", href: `#/poll/${poll.roll}/meeting` }, "Back to its roll")),
     poll.close_moves && h("p.muted.small", { id: "moves" }, poll.close_moves.map(({ at, from, to }) => `On ${date(Date.parse(at))} the close was moved from ${date(Date.parse(from))} to ${date(Date.parse(to))}. `)),
+    poll.marked_aside && notice("warn", "You set this motion aside", "Version 3.1 could not end it, so the network takes votes until its close, and publishes a count if there are enough."),
     waits[poll.stage] && notice("busy", ...waits[poll.stage]),
     poll.presence && h("p.muted.small", { id: "presence" }, presenceOf(poll.presence)),
     poll.failure && poll.is_roll && notice("bad", "The network was reset, which ended this roll", "Duplicate it, and send out the new links."),

@@ -20,6 +20,7 @@ const stages = {
 export function stagePill(poll) {
   const { stage, cancelled, set_aside, is_roll, opens_ms } = poll;
   if (is_roll && stage !== "draft") return h("span.pill.plain", stage === "failed" ? "Ended by a reset" : "Standing roll");
+  if (poll.marked_aside) return h("span.pill.plain", "Set aside");
   if (stage === "open" && opens_ms > Date.now()) return h("span.pill.plain", "Opens later");
   if (stage === "complete" && poll.locked) return h("span.pill.warn", "Locked until released");
   const [tone, label] = cancelled ? ["plain", set_aside ? "Set aside" : "Cancelled"] : stages[stage];

@@ -20,7 +20,7 @@ export const isClosing = ({ close_moves = [] }) => close_moves.slice(-1).some(({
 const meetingMs = 12 * 3_600_000;
 
 /** @param {Status} poll */
-const isOfThisMeeting = ({ in_meeting, stage, closes_ms = Infinity }) => in_meeting && stage !== "draft" && closes_ms > Date.now() - meetingMs;
+const isOfThisMeeting = ({ in_meeting, marked_aside, stage, closes_ms = Infinity }) => in_meeting && !marked_aside && stage !== "draft" && closes_ms > Date.now() - meetingMs;
 
 /** @param {Status} [poll] */
 export const isUnderWay = (poll) => ["launching", "opening", "open"].includes(poll?.stage ?? "");

@@ -22,6 +22,7 @@ import { button, closeDialog, dialog, editing, form, instantOf, live, localInput
  * @property {boolean} [in_meeting]
  * @property {boolean} [may_set_aside]
  * @property {boolean} [set_aside]
+ * @property {boolean} [marked_aside]
  * @property {boolean} [ended_links_change]
  * @property {{needed: string, cast: string, met: boolean}} [quorum] by weight
  * @property {number} [news_ms]
