@@ -101,7 +101,11 @@ func TestAMemberCountsOnceThoughTheLedgerLosesTheirReplacement(t *testing.T) {
 		replica := s.Network.Ledgers[0]
 		s.Network.Stop()
 		var err error
-		for _, dir := range []string{replica.KeysDir, replica.DataDir, replica.BoxDir} {
+		dirs := []string{replica.KeysDir, replica.DataDir, replica.BoxDir}
+		for _, gateway := range s.Network.Gateways { // which would otherwise witness the loss, and keep the ledger closed
+			dirs = append(dirs, gateway.KeysDir)
+		}
+		for _, dir := range dirs {
 			err = errors.Join(err, clitest.CopyFolder(dir+from, dir+to))
 		}
 		if err := errors.Join(err, s.Network.Start(t.Context())); err != nil {
