@@ -3,8 +3,6 @@ package organiser
 import (
 	"bytes"
 	"context"
-	"encoding/json"
-	"errors"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -94,21 +92,6 @@ func TestAMeetingSurvivesALostReplyAtEachStep(t *testing.T) {
 	ended := o.survives(func(ctx context.Context) error { return o.CloseNow(ctx, o.id) }, func(s Status) bool { return s.HasResult })
 	if len(ended.Moves) != 2 || ended.Number != 2 || ended.Voted != 1 || ended.Voters != 30 || len(box.Messages()) != 33 {
 		t.Errorf("it ended as %+v, after %d messages", ended, len(box.Messages()))
-	}
-}
-
-func TestAMotionThatVersion31SetAsideStaysOffTheFloor(t *testing.T) {
-	var p, savedAgain Poll
-	if err := json.Unmarshal([]byte(`{"id":"a","in_meeting":true,"set_aside":true,"number":2}`), &p); err != nil {
-		t.Fatal(err)
-	}
-	record, err := json.Marshal(p)
-	if err := errors.Join(err, json.Unmarshal(record, &savedAgain)); err != nil {
-		t.Fatal(err)
-	}
-	// It has not ended on the network, so nothing may say that its votes were never opened.
-	if s := summaryOf(&savedAgain); s.InMeeting || s.SetAside {
-		t.Errorf("it is shown as %+v", s)
 	}
 }
 

@@ -100,7 +100,6 @@ func summaryOf(p *Poll) Status {
 	if s.Title == "" && p.InMeeting && len(p.Plan.Questions) > 0 {
 		s.Title = p.Plan.Questions[0].Text
 	}
-	s.InMeeting = p.InMeeting && !p.OffTheFloor
 	s.Quorum, s.MaySetAside, s.SetAside = quorumOf(p), spec.GetMaySetAside(), job.WasSetAside()
 	if s.SetAside {
 		s.Failure = "You set it aside, so its votes were never opened and nothing is decided."

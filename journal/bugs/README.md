@@ -114,7 +114,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Pages said what was no longer so, or stood in a voter's way](pages-untruths-and-obstacles.md)
 - [The console's errors of saving outlive their cause](save-errors-outlive-their-cause.md)
 - [A meeting's screens and rules disagreed: set aside, the quorum, an extension](set-aside-quorum-and-extension.md)
-- [A motion that version 3.1 had set aside came back to the floor](old-set-aside-mark-was-dropped.md)
 - [One poll's opening rush shut out others' voters, with no warning](opening-rush-left-no-warning.md)
 - [A crowd that outnumbered the connections stopped receipts](crowd-outnumbers-the-connections.md)
 - [Large cookies shut a voter out](large-cookies.md)

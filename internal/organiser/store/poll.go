@@ -49,8 +49,6 @@ type Poll struct {
 	Notes int `json:"notes,omitempty"`
 	// Released says that the log has shown the release of a locked result.
 	Released bool `json:"released,omitempty"`
-	// OffTheFloor marks a motion that version 3.1 set aside, which took it off the meeting's screens and did not end it.
-	OffTheFloor bool `json:"set_aside,omitempty"`
 	// Admitted is the room that is taken, by all who have had a link while a poll of a standing roll was open.
 	Admitted organising.Size `json:"admitted,omitzero"`
 	// Called is the ID of the last callback that was taken, or that nobody was owed.
