@@ -852,6 +852,8 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Two gateways of version 3.0 end a notice](notice-meets-old-gateways.md)
 - [A change on the first device, after one elsewhere, was lost unwarned](overtaken-change-lost-unwarned.md)
 - [A voter's earlier change ended their later notice](earlier-change-ends-a-notice.md)
+- [A later run sent the ballot of a wrong guess](later-run-sent-a-wrong-guess.md)
+- [A change that was repeated in a later login undid a later one](repeat-in-a-later-login.md)
 - [A late change held the seal, and the result warned of voters who were counted](late-notice-holds-the-seal.md)
 - [A change that was tried again lost the tickets of its notice](retry-dropped-a-notice.md)
 - [A change whose receipt never came blocked every later one](change-after-a-lost-receipt.md)

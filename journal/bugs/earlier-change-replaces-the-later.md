@@ -7,7 +7,7 @@
 **Cause.** A device that lacks the last ballot replaces whichever is last when the ledger answers it. By then that can be the later change.
 
 **Fix.** A change that looks its parent up replaces only a ballot that was counted before the change began. Otherwise it is `AlreadyVoted`, and its notice is withdrawn. The page shows the answers again, and asks.
-The beginning is kept with the notice, and by the command beside the ballot, so a repeat is held to its first try. It is by the device's clock, unless every gateway that answers rules that clock's verdict out.
+The beginning is kept with the notice, and by the command beside the ballot, so a repeat is held to its first try. The command at first kept nothing of a try that had reached no gateway, so its repeat replaced a later change; it now writes the time down before it dials. It is by the device's clock, unless every gateway that answers rules that clock's verdict out.
 
 That also mended a change that was refused when it was run again. A first run had always made a new change if its parent turned out to be replaced, even by a later choice, and a second run never had. Both now go by the times.
 
@@ -20,4 +20,4 @@ That also mended a change that was refused when it was run again. A first run ha
 **Cost.** One more round trip, for the time, unless the look-up took under 0.2 s. If the *earlier* choice is counted while the later one waits, the later is refused. The earlier then stands, but never in silence.
 
 **Tests.** `TestTheEarlierOfTwoChangesInAnOutageNeverReplacesTheLater` breaks the earlier device's connection as the outage ends. Without that, both changes were built on one ballot.
-`TestAChangeThatIsRunAgainReplacesOnlyAnEarlierOneFromElsewhere`, `TestAChangeAfterAnOlderOneElsewhereNeedsNoSecondClick` and `notice.test.js` have the rest.
+`TestAChangeThatIsRunAgainReplacesOnlyAnEarlierOneFromElsewhere`, `TestAChangeWhoseFirstTryReachedNobodyReplacesNoLaterOne`, `TestAChangeAfterAnOlderOneElsewhereNeedsNoSecondClick` and `notice.test.js` have the rest.

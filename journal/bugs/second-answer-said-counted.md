@@ -24,7 +24,7 @@ Deleting the marks once there is a receipt would end that. But a script that los
 No fix keeps both promises. If the same answers get the receipt and others do not, whoever has all that the command reads can run it once for each answer.
 
 **So their life is bounded.** Once a ballot has its verdict, and that has been printed, its marks are keyed anew with a secret in the login's runtime folder, which is in memory. A rerun in that login works as before.
-After it the folder and the pass show nothing, a rerun with answers exits with 3, and one without them gives the receipt. `--change` then makes a new change, where it would have taken the last for a repeat and refused every other.
+After it the folder and the pass show nothing, a rerun with answers exits with 3, and one without them gives the receipt. `--change` then makes a new change [of the folder's own last one](repeat-in-a-later-login.md), where it would have taken the last for a repeat and refused every other.
 
 Deleting them wherever `XDG_RUNTIME_DIR` is unset was the first plan. That is every container and every Mac, so most scripts would have lost their rerun. There the secret lasts until a restart, in `/dev/shm` or the user's temporary folder. Only Windows deletes them.
 A ballot that never gets its verdict keeps its marks, since they are what lets the same command send it.

@@ -9,7 +9,6 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/display"
-	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/resultview"
 )
 
@@ -50,7 +49,7 @@ func (b *booth) hasBallotToSend() bool {
 	if b.challenge {
 		return false
 	}
-	if b.code == (voting.ChangeCode{}) {
+	if !b.isChanging() {
 		return b.hasBallot()
 	}
 	turn := b.lastKeptTurn()

@@ -50,6 +50,9 @@ type booth struct {
 	poll *voting.Poll
 	// carriesOn says that an earlier run chose the poll.
 	carriesOn bool
+	// isNamed says that the voter gave its number. Otherwise firstTried is when they first gave these answers.
+	isNamed    bool
+	firstTried time.Time
 	// isTold says that the voter has been asked to keep the command running.
 	isTold bool
 	// These are set for a change of vote. There is no parent if a kept change is only sent again.
@@ -64,6 +67,8 @@ type booth struct {
 	// fallback is set if the parent is the folder's. isOvertaken says that the ledger has a later one.
 	fallback    *voting.ChangeOfLast
 	isOvertaken bool
+	// mayBeRepeat says that nothing shows whether these answers are those of the folder's last change.
+	mayBeRepeat bool
 }
 
 func VoteCommand() *cobra.Command {
@@ -181,6 +186,8 @@ const (
 	provisionalExtension = ".provisional"
 	// beganExtension has when the voter asked for a change.
 	beganExtension = ".began"
+	// guessedExtension marks a ballot that was never uploaded, since it may be meant for another poll. It has the time of the first try.
+	guessedExtension = ".guessed"
 )
 
 // endWait is how long a refusal waits to hear that the poll was cancelled.
@@ -267,6 +274,8 @@ type keptBallot struct {
 	tickets []string
 	// isProvisional is that of the poll which made it.
 	isProvisional bool
+	// isGuessed says that it has a file of [guessedExtension].
+	isGuessed bool
 	// answers is nil for the ballot of an earlier run.
 	answers []answerView
 }
@@ -285,6 +294,9 @@ func (b *booth) keptBallot(ctx context.Context) (kept keptBallot, err error) {
 	}
 	_, err = os.Stat(b.path(provisionalExtension))
 	kept.isProvisional = !errors.Is(err, fs.ErrNotExist)
+	if kept.isGuessed, err = b.recallGuess(ctx); err != nil {
+		return kept, err
+	}
 	kept.tickets, err = b.keptTickets()
 	return kept, err
 }
@@ -295,7 +307,8 @@ func (b *booth) keepNewBallot(ctx context.Context) (keptBallot, error) {
 		return keptBallot{}, err
 	}
 	kept := keptBallot{data: made.Data, isProvisional: b.poll.IsProvisional, answers: made.views()}
-	b.remove(b.path(ticketsExtension)) // any are of a ballot that was moved away, and would keep this one from getting its own
+	// Any are of a ballot that was moved away. Its tickets would keep this one from getting its own.
+	b.remove(b.path(ticketsExtension), b.path(beganExtension), b.path(guessedExtension))
 	if b.change != nil && b.notice.Tickets != nil {
 		kept.tickets = b.notice.Tickets
 		b.keepTickets(kept.tickets)
@@ -303,8 +316,11 @@ func (b *booth) keepNewBallot(ctx context.Context) (keptBallot, error) {
 	if kept.isProvisional {
 		b.save(b.path(provisionalExtension), nil)
 	}
-	if b.turn > 0 {
-		b.save(b.path(beganExtension), b.began.AppendFormat(nil, time.RFC3339Nano))
+	if kept.isGuessed = b.confirmation() != nil; kept.isGuessed {
+		b.saveTime(b.path(guessedExtension), b.firstTried)
+	}
+	if b.turn > 0 && !b.mayBeRepeat {
+		b.saveTime(b.path(beganExtension), b.began)
 	}
 	b.save(b.marksPath(made.Data), b.marksOf(made))
 	path := b.path(".ballot")
@@ -315,6 +331,21 @@ func (b *booth) keepNewBallot(ctx context.Context) (keptBallot, error) {
 // save must succeed before the ballot is uploaded.
 func (b *booth) save(path string, data []byte) {
 	b.disk.do(func() error { return durable.WriteFile(path, data, 0o600) })
+}
+
+func (b *booth) saveTime(path string, t time.Time) {
+	b.save(path, t.AppendFormat(nil, time.RFC3339Nano))
+}
+
+// readTime returns zero if there is no such file.
+func readTime(path string) (t time.Time, err error) {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return t, nil
+	} else if err == nil {
+		err = t.UnmarshalText(text)
+	}
+	return t, err
 }
 
 // saveTickets only says so if it fails.
@@ -342,14 +373,14 @@ func (b *booth) send(ctx context.Context, kept keptBallot) (*api.Receipt, error)
 	defer func() { b.disk.mark().wait() }() // what fails after the upload only costs a later run its tickets
 	trace := voting.CastTrace{Tickets: kept.tickets, Ticketed: b.keepTickets, IsProvisional: kept.isProvisional}
 	// A later run sends the pending poll's ballot unasked, so a guess is noted only once it is confirmed.
-	if confirm := b.client.Confirmation(b.poll); confirm != nil && !b.isAsked {
+	if confirm := b.confirmation(); confirm != nil {
 		trace.Confirm = func(ctx context.Context) error {
 			if err := confirm(ctx); err != nil {
 				return err
 			}
-			return b.disk.do(b.notePending).wait()
+			return b.disk.do(b.noteChosen).wait()
 		}
-	} else if saved := b.disk.do(b.notePending); !saved.isDoneSoon() {
+	} else if saved := b.disk.do(b.noteChosen); !saved.isDoneSoon() {
 		trace.Confirm = func(context.Context) error { return saved.wait() }
 	} else if saved.err != nil {
 		return nil, saved.err
@@ -398,7 +429,7 @@ func (b *booth) discard(data []byte) {
 
 // forgetSending removes what a ballot needs only until it has its verdict.
 func (b *booth) forgetSending() {
-	b.remove(b.path(ticketsExtension), b.path(provisionalExtension), b.path(beganExtension))
+	b.remove(b.path(ticketsExtension), b.path(provisionalExtension), b.path(beganExtension), b.path(guessedExtension))
 	b.disk.mark().wait()
 }
 
@@ -428,6 +459,9 @@ func (b *booth) failureBehind(ctx context.Context, refusal error) api.Failure {
 
 // choose settles which poll, and which of the voter's ballots in it, this run is about.
 func (b *booth) choose(ctx context.Context) error {
+	if err := b.noteBeginning(); err != nil {
+		return err
+	}
 	if err := b.choosePoll(ctx); err != nil {
 		return err
 	}
@@ -438,7 +472,10 @@ func (b *booth) choose(ctx context.Context) error {
 }
 
 func (b *booth) cast(ctx context.Context) (err error) {
-	b.disk, b.began = cmp.Or(b.disk, new(disk)), cmp.Or(b.began, time.Now())
+	if b.began.IsZero() { // and so this is no second round of the same run
+		b.disk, b.isNamed, b.began = cmp.Or(b.disk, new(disk)), b.id != 0, time.Now()
+		b.firstTried = b.began
+	}
 	defer func() { b.settleTry(ctx, err) }()
 	if err := b.choose(ctx); err != nil {
 		return err
@@ -462,6 +499,9 @@ func (b *booth) cast(ctx context.Context) (err error) {
 			b.Note("Sending %s again, with the answers that it was made with.", b.path(".ballot"))
 		}
 	}
+	if b.turn > 0 {
+		b.remove(b.beginningPath()) // the ballot has its own
+	}
 	receipt, err := b.send(ctx, kept)
 	if !unchecked && b.recallBeginning() && b.wasOvertaken(err) {
 		b.discard(data)
@@ -479,13 +519,13 @@ func (b *booth) cast(ctx context.Context) (err error) {
 	}
 	defer b.settlePending(err)
 	if _, ok := errors.AsType[*voting.ChoiceError](err); ok {
-		if answers != nil { // it was made by this run, which sent only its stub
+		if kept.isGuessed { // so only its stub was ever sent
 			b.discard(data)
 		}
 		return command.WithHint(command.UsageError{Err: err}, "nothing was cast; name a poll with --poll")
 	}
 	if b.turn > 0 && api.ReasonOf(err) == api.Reason_REASON_ALREADY_VOTED {
-		return command.WithHint(err, "another change came first; to replace that, move %s away and run this command again", b.path(".ballot"))
+		return command.WithHint(err, "another change came first, and stands; to replace it, give another folder with --save-in")
 	}
 	if reason := api.ReasonOf(err); answers == nil && (reason == api.Reason_REASON_BAD_PROOF || reason == api.Reason_REASON_BAD_SIGNATURE) {
 		return command.WithHint(err, "%s is damaged, or for a key that a reset of the network has lost; move it away, and vote again", b.path(".ballot"))

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"strings"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/command"
@@ -17,10 +18,27 @@ import (
 	"github.com/quorumglass/quorumglass/internal/resultview"
 )
 
+func (b *booth) isChanging() bool { return b.code != (voting.ChangeCode{}) }
+
+// beginningPath names no poll, since a first try may never learn which.
+func (b *booth) beginningPath() string {
+	return strings.TrimSuffix(b.pendingPath(), ".pending") + beganExtension
+}
+
+// noteBeginning holds a change to its first try, even if that reached nobody.
+func (b *booth) noteBeginning() error {
+	if !b.isChanging() {
+		return nil
+	}
+	first, err := b.noteTry(b.beginningPath(), b.began)
+	b.began = cmp.Or(first, b.began)
+	return command.WithHint(err, "%s cannot be read; move it away", b.beginningPath())
+}
+
 // chooseTurn decides which of the voter's ballots a run with --change is about. If the folder's last has these answers,
 // the command is a repeat, and only sends that again. A new one could undo a change made elsewhere since.
 func (b *booth) chooseTurn(ctx context.Context) error {
-	if b.code == (voting.ChangeCode{}) {
+	if !b.isChanging() {
 		return nil
 	}
 	b.turn = b.lastKeptTurn()
@@ -30,10 +48,12 @@ func (b *booth) chooseTurn(ctx context.Context) error {
 			return err
 		}
 		// A change that was counted in an earlier login has no marks, and must not keep the voter from another.
+		// That may be the same command again, so it replaces only the folder's own (journal/bugs/repeat-in-a-later-login.md).
 		unchecked, err := b.compareKeptAnswers(ctx, data)
 		if isNew := errors.Is(err, errOtherAnswers) || (unchecked && b.receiptOf(b.turn) != nil); !isNew {
 			return err
 		}
+		b.mayBeRepeat = unchecked && !b.isAsked
 	}
 	asking, cancel := b.LimitStall(ctx)
 	defer cancel()
@@ -48,8 +68,9 @@ func (b *booth) chooseTurn(ctx context.Context) error {
 	change := voting.ChangeOfLast{Pass: b.pass, Code: b.code, Answers: answers, Began: b.began, Notice: &b.notice}
 	switch kept := b.lastCounted(); {
 	case kept != nil && !b.isOvertaken:
-		b.parent, err = b.client.ParentOf(asking, poll, kept)
-		b.fallback = &change
+		if b.parent, err = b.client.ParentOf(asking, poll, kept); !b.mayBeRepeat {
+			b.fallback = &change
+		}
 	case unread == nil && !b.challenge:
 		if err = b.changeLast(ctx, poll, change); err == nil || errors.Is(err, ballot.ErrBadChange) || errors.Is(err, voting.ErrInvalidAnswer) {
 			return b.explainUnmade(err)
@@ -58,6 +79,8 @@ func (b *booth) chooseTurn(ctx context.Context) error {
 			return command.WithHint(err, "these answers were not cast; to replace that ballot with them, run this command again")
 		} else if b.notice.Tickets != nil && api.ReasonOf(err).Retryable() {
 			return command.WithHint(err, "the change came in time, but has yet to be cast; run the same command again, now, until there is a receipt")
+		} else if reason := api.ReasonOf(err); reason == api.Reason_REASON_NOT_ALLOWED || reason == api.Reason_REASON_NOT_COUNTED {
+			b.remove(b.noticePath()) // which shows the answers to whoever has the code
 		}
 	default:
 		b.parent, err = b.client.Replaceable(asking, poll, b.pass.Serial)

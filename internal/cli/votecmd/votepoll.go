@@ -1,6 +1,7 @@
 package votecmd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,31 +37,64 @@ func (b *booth) notePending() error {
 	return durable.WriteFile(b.pendingPath(), fmt.Append(nil, b.id), 0o600)
 }
 
+// noteChosen must succeed before a ballot is uploaded.
+func (b *booth) noteChosen() error {
+	if err := os.Remove(b.path(guessedExtension)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return b.notePending()
+}
+
+// confirmation is nil unless the poll is a guess. One whose questions the voter has answered at the terminal is not.
+func (b *booth) confirmation() func(context.Context) error {
+	if b.isAsked {
+		return nil
+	}
+	return b.client.Confirmation(b.poll)
+}
+
+// recallGuess reports whether an earlier run only guessed the kept ballot's poll. That must
+// still be confirmed, unless this run gives both poll and answers (journal/bugs/later-run-sent-a-wrong-guess.md).
+func (b *booth) recallGuess(ctx context.Context) (isGuessed bool, err error) {
+	firstTried, err := readTime(b.path(guessedExtension))
+	if err != nil || firstTried.IsZero() || (b.isNamed && b.isCasting()) {
+		return false, command.WithHint(err, "%s cannot be read; name another folder with --save-in", b.path(guessedExtension))
+	}
+	if firstTried.Equal(b.firstTried) { // so choosePoll has just held it to that time
+		return true, nil
+	}
+	ctx, cancel := b.LimitStall(ctx)
+	defer cancel()
+	poll, err := b.open(ctx)
+	if err != nil {
+		return true, err
+	}
+	return true, b.client.CheckMeant(ctx, poll, firstTried)
+}
+
 func (b *booth) triedPath() string { return strings.TrimSuffix(b.pendingPath(), ".pending") + ".tried" }
 
 func (b *booth) isCasting() bool { return len(b.args) > 0 && !b.challenge }
 
-// noteTry keeps the time of a vote's first try, and returns it if that was an earlier run.
-func (b *booth) noteTry() (first time.Time, err error) {
+// noteTry keeps the time of a first try in a file, and returns it if that was an earlier run.
+func (b *booth) noteTry(path string, since time.Time) (first time.Time, err error) {
 	if !b.isCasting() {
 		return first, nil
 	}
-	text, err := os.ReadFile(b.triedPath())
-	if errors.Is(err, fs.ErrNotExist) {
-		b.save(b.triedPath(), time.Now().AppendFormat(nil, time.RFC3339Nano))
-		return first, nil
+	if first, err = readTime(path); err == nil && first.IsZero() {
+		b.saveTime(path, since)
 	}
-	if err == nil {
-		err = first.UnmarshalText(text)
-	}
-	return first, command.WithHint(err, "%s cannot be read; name the poll with --poll", b.triedPath())
+	return first, err
 }
 
-// settleTry is given how a run ended. It keeps the time only if the command is to be run again.
+// settleTry is given how a run ended. It keeps the times only if the command is to be run again.
 func (b *booth) settleTry(ctx context.Context, err error) {
 	isCutShort := err != nil && (ctx.Err() != nil || api.ReasonOf(err).Retryable() || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, client.ErrFalseAnswer))
 	if b.disk.mark().wait(); b.isCasting() && !isCutShort {
 		os.Remove(b.triedPath()) // if it stays, a later run only asks for --poll
+		if b.isChanging() {
+			os.Remove(b.beginningPath())
+		}
 	}
 }
 
@@ -96,10 +130,11 @@ func (b *booth) choosePoll(ctx context.Context) error {
 	if b.id = b.pass.RollID(); b.hasBallot() {
 		return nil
 	}
-	firstTried, err := b.noteTry()
+	firstTried, err := b.noteTry(b.triedPath(), b.firstTried)
 	if err != nil {
-		return err
+		return command.WithHint(err, "%s cannot be read; name the poll with --poll", b.triedPath())
 	}
+	b.firstTried = cmp.Or(firstTried, b.firstTried)
 	ctx, cancel := b.LimitStall(ctx)
 	defer cancel()
 	b.poll, err = b.client.OpenFor(ctx, b.pass)
