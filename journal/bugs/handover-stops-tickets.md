@@ -21,7 +21,7 @@ In that test, on a crowded machine, 12 of 12 results named it though their close
 
 **Second fix.** A voter's client takes the old copy as *provisional*, unless a second gateway has a present one. It makes the ballot, and sends only the stub, which gets the ticket.
 Once the new era has signed, Go verifies the ballot under the key that this proves, and JavaScript compares the digests of the poll and its key. Only then is it uploaded. So retired keys can waste a voter's try, and read nothing.
-The doubt is saved with the ballot: by the command in a `.provisional` file, and by the module among the tickets. Go could have checked every saved ballot instead, but a liar could then withhold an ended poll's key, and leave no safe answer.
+The doubt is saved with the ballot: by the command in a `.provisional` file, and by the module in the sealed ballot itself, after its bytes. It was among the tickets at first, so a program that had saved only the ballot, as the guide shows, uploaded it unchecked after a restart. Go could have checked every saved ballot instead, but a liar could then withhold an ended poll's key, and leave no safe answer.
 Gateways still count such an answer as a missed look-up, since clients of 3.1 refuse it.
 
 **Options that were weighed, and not built.**
@@ -29,4 +29,4 @@ Gateways still count such an answer as a missed look-up, since clients of 3.1 re
 - Clients simply take the last era's proof of a poll. Q retired keys and one gateway could then, at any later time, give a voter a key of their own and read the vote.
 - Gateways hand out the last era's genesis until the pause ends. Each page that was loaded then would believe the retired keys, which today it refuses.
 
-**Tests.** `TestAVoterWhoComesInAHandoversPauseIsCounted` fails without the fix. `TestAVoterWhoRefusesTheLastErasCopyIsNotLostUnwarned` guards the warning. `TestAVoterWhoKnowsOfAHandoverIsCountedInItsPause` and `TestABallotOfThePauseIsNotUploadedUnlessThePresentEraProvesItsKey` hold the second.
+**Tests.** `TestAVoterWhoComesInAHandoversPauseIsCounted` fails without the fix. `TestAVoterWhoRefusesTheLastErasCopyIsNotLostUnwarned` guards the warning. `TestAVoterWhoKnowsOfAHandoverIsCountedInItsPause` and `TestABallotOfThePauseIsNotUploadedUnlessThePresentEraProvesItsKey` hold the second, and `TestTheModuleGetsATicketUnderTheLastEraAndUploadsUnderThePresent` its JavaScript.

@@ -1,8 +1,9 @@
 // Makes a change of whichever ballot is a voter's last. If that is slow to come, the change gets its tickets meanwhile.
 
-import { fromBase64, toHex } from "./bytes.js";
+import { toHex } from "./bytes.js";
 import { sha256 } from "./crypto/chain.js";
 import { noticeOf } from "./crypto/notice.js";
+import { unseal } from "./net/delivery/provisional.js";
 import { pause } from "./net/gateways.js";
 import { Refusal } from "./refusal.js";
 
@@ -38,7 +39,7 @@ export async function makeChangeOfLast(network, { giveNotice, isLater }, { poll,
   let withdraw = async () => {};
   try {
     const makeNotice = async () => {
-      const made = noticeOf(fromBase64(await make({})), pass);
+      const made = noticeOf(unseal(await make({})).ballot, pass);
       return { ...made, digest: toHex(sha256(made.stub)) };
     };
     const again = kept && (await makeNotice());

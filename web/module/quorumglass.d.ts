@@ -268,7 +268,7 @@ export interface Ballot {
   readonly fingerprint: string;
   /**
    * Forgets the opening and returns the ballot in base64, for Network.cast. It
-   * reveals nothing of the vote. Store it until there is a receipt.
+   * reveals nothing of the vote. Store it until there is a receipt. In a handover's pause, a note for cast follows the ballot's bytes.
    */
   seal(): string;
   /** Returns a file for "quorumglass ballot check". It lacks the signature, so nobody can cast it. */

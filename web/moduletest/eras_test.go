@@ -50,4 +50,11 @@ func TestTheModuleGetsATicketUnderTheLastEraAndUploadsUnderThePresent(t *testing
 	if !slices.Contains(got.Value, "/stub last") || !slices.Contains(got.Value, "/cast present") || slices.Contains(got.Value, "/cast last") {
 		t.Errorf("the module sent %+v", got)
 	}
+	for _, c := range []struct{ restarts, isForged bool }{{true, false}, {false, true}, {true, true}} {
+		recorded["restarts"], recorded["isForged"] = c.restarts, c.isForged
+		got := ask[[]string](t, "pause", []object{recorded})[0]
+		if got.Value == nil || slices.Contains(got.Value, "/cast present") == c.isForged || slices.Contains(got.Value, "/cast last") {
+			t.Errorf("with %+v, the module sent %+v", c, got)
+		}
+	}
 }

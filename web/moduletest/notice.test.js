@@ -8,7 +8,7 @@ import { format3 } from "../module/crypto/format3.js";
 import { encode } from "../module/log/encode.js";
 import { giveNotice } from "../module/net/delivery/delivery.js";
 import { isLater } from "../module/net/clock.js";
-import { deliverOnceProved } from "../module/net/delivery/provisional.js";
+import { deliverOnceProved, seal, unseal } from "../module/net/delivery/provisional.js";
 import { read } from "../module/net/read.js";
 import { Link } from "../module/net/gateways.js";
 import { makeChangeOfLast, seededBy } from "../module/changing.js";
@@ -126,15 +126,17 @@ test("a ballot for a key that the present era does not prove is never uploaded, 
     if (url.includes("ticket=given")) onTicket();
     return new Response(encode("CastResponse", { room: true }), { status: 202, headers: { "Quorumglass-Ticket": "given" } });
   });
-  const cast = (unproved, proved) => {
-    const route = { gateways: ["one"], stripe: 4096, spec: { closesMs: 0 }, unproved: new Set(unproved) };
+  const [old, present] = [1, 2].map((byte) => new Uint8Array(32).fill(byte));
+  const sealed = seal(ballot, old);
+  const cast = (proved) => {
+    const route = { gateways: ["one"], stripe: 4096, spec: { closesMs: 0 } };
     const network = { link: new Link(), listing: { urlsOf: () => route.gateways, look() {} } };
     const ticketed = new Promise((resolve) => (onTicket = resolve));
-    return deliverOnceProved(ballot, () => [route, network], () => ticketed.then(() => proved), { tickets, onTickets: (all) => (tickets = all) });
+    return deliverOnceProved(unseal(sealed), () => [route, network], () => ticketed.then(() => proved), { tickets, onTickets: (all) => (tickets = all) });
   };
-  await assert.rejects(cast(["old"], "true"), { reason: "BadProof" });
-  await assert.rejects(cast([], "true"), { reason: "BadProof" });
+  await assert.rejects(cast(present), { reason: "BadProof" });
+  await assert.rejects(cast(present), { reason: "BadProof" });
   assert.ok(urls.every((url) => url.startsWith("one/stub")));
-  await assert.rejects(cast([], "old"), /uploaded/);
+  await assert.rejects(cast(old), /uploaded/);
   assert.equal(urls.at(-1), "one/cast?ticket=given");
 });
