@@ -88,8 +88,8 @@ test("an app creates a poll, and a pass that it issues votes", async () => {
   await assert.rejects(organiser.createPoll({ ...plan, ...price, minBallots: 34 }), /could only fail/);
   const guarded = (voter) => organiser.quote({ ...plan, votesMayShow: false, voters: voter && Array.from({ length: 30 }, (_, i) => voter(i)) });
   await assert.rejects(guarded(), /votesMayShow/);
-  await assert.rejects(guarded((i) => ({ weight: i < 9 ? 2 : 1, group: "xy"[i % 2] })), /votes of 4 on the roll/);
-  assert.deepEqual(await guarded((i) => ({ weight: i < 10 ? 2 : 1, group: "xy"[i % 2] })), price);
+  await assert.rejects(guarded((i) => ({ weight: i < 10 ? 2 : 1, group: "xy"[i % 2] })), /votesMayShow/);
+  assert.deepEqual(await guarded((i) => ({ weight: 2, group: "xy"[i % 2] })), price);
   await assert.rejects(organiser.quote({ ...plan, maxVoters: 9 }), /needs 10 ballots/);
   const created = await organiser.createPoll({ ...plan, ...price });
   assert.equal((await network.poll(created.id)).isWeighted, true);
