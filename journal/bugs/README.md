@@ -8,6 +8,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 - [A removed member's link could still change its vote](ended-link-changes-its-vote.md)
 - [A member was turned away for their weight, and nothing warned](turned-away-with-no-warning.md)
+- [A vote for a motion that ended unseen was counted in another](guess-missed-an-ended-motion.md)
 - [A voter with a ticket who falls silent early leaves no warning](silent-ticket-holder.md)
 - [A change from another device was lost unwarned](change-from-another-device.md)
 - [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
@@ -24,7 +25,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A summary of members by address is taken for a second roll](summary-sheet-taken-for-a-roll.md)
 - [The tally takes three or four round trips more than in version 2](tally-waits-for-the-boxes.md)
 - [Two limits on a receipt are missed by up to a fifth of a second](receipts-past-their-limits.md)
-- [A vote for a motion that ended unseen was counted in another](guess-missed-an-ended-motion.md)
 - [Seals come late amid replicas' faults](seals-late-amid-replicas-faults.md)
 - [Faults across a close lose voters, or leave no warning](faults-across-a-close.md)
 - [A voter whose ticket is slow to come can be lost with its gateway](slow-ticket.md)

@@ -28,6 +28,7 @@ After it the folder and the pass show nothing, a rerun with answers exits with 3
 
 Deleting them wherever `XDG_RUNTIME_DIR` is unset was the first plan. That is every container and every Mac, so most scripts would have lost their rerun. There the secret lasts until a restart, in `/dev/shm` or the user's temporary folder. Only Windows deletes them.
 A ballot that never gets its verdict keeps its marks, since they are what lets the same command send it.
+An independent test killed the command 60 times as it wrote. Six kills left a ballot's temporary file beside its marks, which were never locked, since the next run made another ballot. A verdict now deletes such files, and a notice's: `TestAVerdictClearsWhatAKillLeftHalfSaved`.
 
 The shell's history was the worse leak, since it had the answers in plain text, and the pass beside them. On a terminal, `vote` now asks for both.
 

@@ -69,7 +69,9 @@ func (b *booth) readMarks(path string) (has func(mark string) bool, err error) {
 func (b *booth) lockMarks() {
 	if b.turn > 0 {
 		os.Remove(b.noticePath()) // which shows a change's answers to whoever has the code
+		_ = durable.SweepFor(b.noticePath())
 	}
+	_ = durable.SweepFor(b.path(".ballot")) // one that a kill left half saved has marks that were never locked
 	l := b.marksLock()
 	for turn := range int(b.turn) + 1 {
 		data, err := os.ReadFile(b.pathOf(uint8(turn), ".ballot"))

@@ -2,14 +2,18 @@ package votecmd
 
 import (
 	"bufio"
+	"io"
 	"net/http"
 	"path/filepath"
+	"runtime"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
+	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
 
 // noLists never answers a call for the replicas' list of polls.
@@ -156,6 +160,23 @@ func TestAChangeThatCanNoLongerBeMadeLeavesNoNotice(t *testing.T) {
 		a.wantRefusal("as often as", away, "3")
 		if left, _ := filepath.Glob(filepath.Join(away.dir, "*.notice")); left != nil {
 			t.Errorf("%v is left, which with the code shows the answers", left)
+		}
+	})
+}
+
+func TestAVerdictClearsWhatAKillLeftHalfSaved(t *testing.T) {
+	inAssembly(t, func(t *testing.T, a assembly) {
+		home := a.votedAtHome(a.open(time.Hour, 1).ID)
+		for _, path := range []string{home.pathOf(1, ".ballot"), home.noticePath()} {
+			var killed sync.WaitGroup
+			killed.Go(func() {
+				_ = durable.CreateFileWith(path, func(io.Writer) error { runtime.Goexit(); return nil }, 0o600)
+			})
+			killed.Wait()
+		}
+		a.wantTurn(1, home, "2")
+		if left, _ := filepath.Glob(filepath.Join(home.dir, ".*")); left != nil {
+			t.Errorf("%v are left, which could show the answers", left)
 		}
 	})
 }

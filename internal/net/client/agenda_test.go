@@ -147,12 +147,24 @@ func TestARestartHidesNoMotionOfAnotherAccount(t *testing.T) {
 	voteDuringAnUnseenMotion(t, true, true, nil)
 }
 
-func TestNodesThatCannotListARollsPollsHideNoMotionOfItsRequester(t *testing.T) {
-	voteDuringAnUnseenMotion(t, true, false, editing("ListJobs", func(r *api.ListJobsResponse) {
+// besideVersion31 has a gateway answer as it does beside replicas of that version.
+func besideVersion31() falsehood {
+	return editing("ListJobs", func(r *api.ListJobsResponse) {
 		if r.CompleteSinceMs != 0 {
-			r.Reset() // as a gateway answers beside replicas of version 3.1
+			r.Reset()
 		}
-	}))
+	})
+}
+
+func TestNodesThatCannotListARollsPollsHideNoMotionOfItsRequester(t *testing.T) {
+	voteDuringAnUnseenMotion(t, true, false, besideVersion31())
+}
+
+func TestBugNodesOfVersion31HideAnotherAccountsMotion(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	voteDuringAnUnseenMotion(t, true, true, besideVersion31())
 }
 
 func TestAGuessIsNotUploadedOnAListThatIsCutShort(t *testing.T) {
