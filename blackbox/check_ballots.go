@@ -45,11 +45,33 @@ func (c *checker) ballots(p *Poll, casts []*Cast) {
 		c.fail("P3: job %d has not %d different members", p.ID, p.N)
 	}
 	if job.Final.Failure != api.Failure_FAILURE_CANCELLED {
-		keptOut := slices.ContainsFunc(casts, func(cast *Cast) bool { return !cast.Bad && !b.hasTurn(cast) && b.isFull(p, cast) })
-		c.uncounted(p, keptOut, slices.DeleteFunc(slices.Clone(casts), func(cast *Cast) bool {
+		c.uncounted(p, c.keptOut(p, b, casts), slices.DeleteFunc(slices.Clone(casts), func(cast *Cast) bool {
 			return cast.Bad || cast.Again || b.hasTurn(cast) || b.revokes(cast) || b.isFull(p, cast) || !c.admits(p, cast.Serial)
 		}))
 	}
+}
+
+// keptOut reports whether the cap turned away a voter who came in time.
+// A voter who was told so needs a warning, unless the gateways may have forgotten them: P22.
+func (c *checker) keptOut(p *Poll, b *box, casts []*Cast) (found bool) {
+	told := 0
+	for _, cast := range casts {
+		if cast.Bad || cast.Sent >= p.Close || b.hasTurn(cast) || !b.isFull(p, cast) {
+			continue
+		}
+		if cast.Outcome != "OverWeight" && (b.revokes(cast) || !c.admits(p, cast.Serial)) {
+			continue
+		}
+		found = true
+		mayForget := func(g string) bool { return g == c.Liar || c.faulty(g, cast.Sent-slack, p.Job.Sealed.GetTimeMs()) }
+		if cast.Outcome == "OverWeight" && !slices.ContainsFunc(c.Gateways, mayForget) {
+			told++
+		}
+	}
+	if told > 0 && p.Job.Stage == api.Stage_STAGE_COMPLETE && p.Result.Err == "" && len(p.Result.ShutOut) == 0 {
+		c.fail("P22: job %d refused %d ballots as OverWeight, and its result has no warning", p.ID, told)
+	}
+	return found
 }
 
 func grace(p *Poll) int64 { return min(p.DecWin/2, 300_000) }

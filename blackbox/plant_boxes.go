@@ -30,6 +30,14 @@ var boxLies = []lie{
 		}
 	}},
 	{"a voter given up with no warning", "no warning", func(h *History, p *Poll, c *Cast, t *Transfer) { addTicket(h, p, c, vanished) }},
+	{"a voter kept out by the cap with no warning", "as OverWeight, and its result has no warning", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Spans, addTicket(h, p, c, "OverWeight").Weight = nil, p.MaxWeight
+	}},
+	{"a gateway blamed for a heavy voter who came late", "warns of", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		late := addTicket(h, p, c, "TooLate")
+		h.Spans, late.Weight, late.Sent, late.Tickets = nil, p.MaxWeight, p.Close+100, nil
+		p.Job.Sealed.Troubles = []*api.Trouble{{Url: p.Job.Requested.Gateways[0].Url, GivenUp: 1}}
+	}},
 
 	{"an acknowledged row dropped", "not in the ledger's list", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Rows = p.Rows[1:] }},
 	{"a stranger's row added", "nobody could get a receipt", func(h *History, p *Poll, c *Cast, t *Transfer) { addRow(p).Serial = 9999 }},
