@@ -241,6 +241,10 @@ func TestAPollIsCutShortOnlyForAReason(t *testing.T) {
 	}
 	testEdges(t, "cut short, with no fault", []edge{
 		{"a fault before its seal", 45.1, 44.9, cutShort(func(w *world, x float64) { w.strike(workload.Slow, gateways, x, 46) })},
+		{"on a box of its own shard", 3, 2, boxed(2, cutShort(func(w *world, x float64) { w.strike(workload.Slow, boxes[int(x):][:1], 39, 41) }))},
+		{"and not on its members", 0, 1, cutShort(func(w *world, x float64) {
+			w.strike(workload.Slow, append(operators(1, 4), gateways[:int(x)]...), 39, 41)
+		})},
 		{"a machine with no time to spare", 0.85, 0.95, cutShort(func(w *world, x float64) { w.samples = []history.Sample{{At: 41, Busy: x}} })},
 		{"at the close", 30, 40, cutShort(func(w *world, x float64) { w.samples = []history.Sample{{At: x, Busy: 1}} })},
 	})

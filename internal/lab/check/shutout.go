@@ -48,8 +48,12 @@ func (p *Poll) wokeInTime(cast history.Cast) bool {
 }
 
 // hadSleepers reports whether a gateway may rightly have given up one of the poll's voters.
+// It must take that back once the log has their ballot, and W is time enough to say so.
 func (p *Poll) hadSleepers() bool {
-	return slices.ContainsFunc(p.Casts, func(cast history.Cast) bool { return cast.Woke > max(0, p.Closes-lastMinute) })
+	return slices.ContainsFunc(p.Casts, func(cast history.Cast) bool {
+		counted, ok := p.receiptFor(turnOf(cast))
+		return cast.Woke > max(0, p.Closes-lastMinute) && (!ok || counted.Answered > p.Closes-W)
+	})
 }
 
 // keptWaiting reports whether a voter of any poll took over W just to open it, in this one's last minute.

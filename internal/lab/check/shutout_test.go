@@ -73,3 +73,13 @@ func TestASlowLookUpIsAReasonToWarn(t *testing.T) {
 		}},
 	})
 }
+
+func TestASleeperIsAReasonToWarnOnlyUntilTheyAreCounted(t *testing.T) {
+	testEdges(t, "cut short, with no fault", []edge{
+		{"W before the close", 37, 37.1, func(w *world, x float64) {
+			cast := &w.casts[0]
+			cast.Slept, cast.Woke, cast.Answered = 25, 30, x
+			w.record.CutShort = true
+		}},
+	})
+}
