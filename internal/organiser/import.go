@@ -284,7 +284,7 @@ func takeFaults(sheet *roll.Sheet, problems roll.Problems) (faults []Fault) {
 	return faults
 }
 
-// defaultGroupMinimum is client.WithDefaults's.
+// defaultGroupMinimum is organising.WithDefaults's.
 const defaultGroupMinimum = 20
 
 func (in *Import) sumUp(groupMinimum int) {

@@ -1,4 +1,4 @@
-// Moves a poll's close, as internal/net/client/schedule.go does.
+// Moves a poll's close, as internal/net/client/organising/schedule.go does.
 
 import { checkClock, writeLifetimeMs } from "../net/write.js";
 import { checked, Refusal } from "../refusal.js";
