@@ -133,6 +133,7 @@ before this repository and is not in it.
 | [unseen-workloads](unseen-workloads.md) | workloads that nobody had tuned for, and what still fails |
 | [speed-after-sealing](speed-after-sealing.md) | what sealing and cosigning cost, what was won back, and what stands in the way of the rest |
 | [small-machines](small-machines.md) | how many cores `disks` needs, and what fed its collapse on fewer |
+| [clearing-the-ground](clearing-the-ground.md) | the splits of version 4: the largest types and the lines of source, before and after |
 | [ci](ci.md) | running the tests side by side |
 | [real-nodes-on-simulated-time](real-nodes-on-simulated-time.md) | whole polls in one process, recordings of earlier versions, and the quick tests |
 | [changed-tests](changed-tests.md) | fault tests that were changed, and whether they are as strict |

@@ -842,3 +842,47 @@ Another undid their fixes, and three failed, as they should. `TestOrganiserPageD
 
 `TestOutages/TicketedAtTheClose` failed once, because an answer to `GetSettings` had no `Access-Control-Allow-Origin`. A gateway sets that before it serves any call.
 We infer that the answer was the test's own proxy's 502, for a request that it could not pass on. That was not reproduced. The proxy now gives its 502 that header, and gateways' answers pass as before. Nobody else has read this change.
+
+## From version 3.1 to version 4
+
+A model that wrote none of these changes read them. It compared each function and variable of the tests and the lab with its form in 71e4a018, with package names taken out,
+and read the scripts' diffs. These are verdicts from reading: it undid no fix of the product to see a test fail.
+
+71e4a018 has 2,682 tests, fuzz targets, benchmarks and examples. Apart from the `Bug` in a name, 52 of those names are gone, and no fuzz target. None was lost in a move of packages.
+Each is a mended bug's or was otherwise renamed, tested a guess or a path for running nodes of 3.0 that was deleted with it, or was [not a bug](not-bugs.md).
+
+### Where strictness was lost, and is back
+
+| Change | What it let through | Now |
+|---|---|---|
+| The outside check excused a warning if any ballot with no turn was too heavy for the cap | A ballot that came after the close, or on a revoked pass, excused it too. And nothing asked for the warning that a refusal as `OverWeight` must give | Only a timely voter excuses it, and the warning is demanded where no gateway failed or lied. Two planted lies pass the old checker, and not this one |
+| The lab excused a warning if any tab woke in the last minute | Even if that voter was counted 50 s before the close, when a gateway must have taken the warning back | Only a sleeper with no receipt W before the close excuses it |
+| The lab's test of whose faults excuse a warning went with edition 2's rules | Nothing held that a member's fault, or one in another shard, is no excuse | Both are tested |
+
+The outside check's saved histories have capped polls, but no voter in them was refused as `OverWeight`. So its new rule has met only planted lies.
+
+`TestOnlyTheVoterReachesInsideTheProduct` had failed since `net/client` was split. It now allows `voter.go` the two new packages whose code it used before, and no other file any.
+
+### The rest
+
+| Change | Verdict |
+|---|---|
+| The lab's checker lost its rules for members who kept ballots | As strict. Every run founds a network with boxes, and so never took those branches. The planted losses of disks now strike boxes |
+| It excuses a warning if a voter took over W to open a poll | On purpose: gateways now warn of that. Only voters with devices open polls, so no older workload can meet this excuse or the sleepers'. A new rule wants a warning for every timely voter who is lost, whatever the faults |
+| Its fixtures warn when they lose an early voter under a fault | Needed by that rule. The edges that they test have not moved |
+| `fork.txtar` and `TestAMemberCountsOnceThoughTheLedgerLosesTheirReplacement` restore the gateways too | On purpose: a gateway that remembers now keeps the ledger closed, which `TestARestoreOfEveryReplicaKeepsTheLedgerClosed` holds. Both still make their loss, and assert the same |
+| Two tests of an undeclared old disk start the gateways before they want the ledger closed | They were expected failures, and the gateways are the mend. With no gateway that remembers, that loss is still unseen |
+| The boxes' rig answers the replicas as a gateway with no checkpoint | As strict. It shows nothing that could help them |
+| Handovers in the runbook's test and the outside check take `--now` | As strict. Without it they would wait for a lull, and meet no close |
+| Fixtures with unequal weights gained `votes-may-show`; those with three decimals, a stated mark; motions, stated sides | On purpose. Each rule's refusal is tested, in Go and in JavaScript, and what was refused for want of room still is |
+| An operator erases whatever its clock and the ledger's time say | On purpose: it goes by a cosigned end. The cases of another epoch and of a missing leaf still forbid erasing |
+| A ticket holder who left long before the close counts as given up | On purpose, and stricter |
+| `lab/sim`'s schedules | No seed, limit or workload changed. Seeds 1 to 100 give 114 complete polls of 131, and 1,245 receipts, before and after |
+| `sim/whole` gained pauses, liars and timed runs | Its checks are the same. The stand-ins' limits stay beside it |
+| The rules' property test lets a repeated command log a refusal; a seal may be early if its poll was set aside | Needed, since it now also plays editions in which both are the rule |
+| A voter's folder must show no vote *after their login* | Narrower than the expected failure that it replaces. SECURITY.md states what shows until then |
+| The client's test waits up to 30 s for a gateway to show a poll as cancelled | Weaker, and left so. A gateway answers from its own copy, and we found no promise that it is current. `Result` must still say so |
+| `bugtest.Open` | Stricter: a bug that hangs, or does not show in five runs, fails |
+| `.ci/run` in lanes | Every command is still run, and any lane's failure fails the run. The race detector skips open bugs' tests, whose races passed for their failures. The lab has six cores and not all, so its excuse of busy cores is nearer |
+
+Many mended bugs' tests lost `Bug` from their names and nothing else, so a name such as `TestOneFlippedBitLowersTheFloor` says what must *not* happen.
