@@ -112,6 +112,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 ## Mended
 
 - [Pages said what was no longer so, or stood in a voter's way](pages-untruths-and-obstacles.md)
+- [The same file gave each voter three picks, where it had given one](seats-changed-the-picks.md)
 - [The console's errors of saving outlive their cause](save-errors-outlive-their-cause.md)
 - [A meeting's screens and rules disagreed: set aside, the quorum, an extension](set-aside-quorum-and-extension.md)
 - [One poll's opening rush shut out others' voters, with no warning](opening-rush-left-no-warning.md)

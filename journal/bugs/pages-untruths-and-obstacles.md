@@ -11,7 +11,7 @@
 | The console's report took ballots on trust after the audit had passed | The report is saved before the audit, so the console puts the finding in as it serves it |
 | *Remind them now* worked before any invitation | It warns. A refusal would stop those who send links by a mail merge |
 | Two warnings filled a phone's first screen | Their titles stay, and their text unfolds |
-| `seats: 3` allowed one pick | It allows three. A single vote for several seats is the rarer rule, and takes `max: 1` |
+| `seats: 3` allowed one pick | It still does, and the editor and the guide say so. Allowing three [changed who won](seats-changed-the-picks.md) |
 
 **Not changed.** A result's CSV still has no count of ballots or weight. New columns would change every such file, which programs compare.
 

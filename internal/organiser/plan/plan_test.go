@@ -36,8 +36,9 @@ func TestParseTime(t *testing.T) {
 	}
 }
 
-func TestAVoterMayPickAsManyAsThereAreSeats(t *testing.T) {
-	for want, most := range map[uint32]*uint32{3: nil, 1: new(uint32(1))} {
+// As many picks as seats is another electoral system, under which a bare majority takes every seat.
+func TestSeatsGiveAVoterNoMorePicks(t *testing.T) {
+	for want, most := range map[uint32]*uint32{1: nil, 3: new(uint32(3))} {
 		q, err := Question{Text: "The board", Options: Options("Ada", "Bo", "Cy", "Dee"), Seats: 3, Max: most}.question()
 		if err != nil || q.Min != 1 || q.Max != want {
 			t.Errorf("want 1 to %d picks, got %v, %v", want, q, err)

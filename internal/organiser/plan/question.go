@@ -94,7 +94,7 @@ func (p Question) addRange(q *api.Question) error {
 	switch name := p.kind(); {
 	case name == "pick" || name == "motion":
 		q.Min = or(p.Min, 1)
-		q.Max = or(p.Max, max(q.Min, p.Seats, 1))
+		q.Max = or(p.Max, max(q.Min, 1))
 		if p.MaxCost > 0 || len(p.Categories) > 0 { // which are limit enough
 			q.Max = or(p.Max, uint32(len(p.Options)))
 		}

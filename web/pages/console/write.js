@@ -27,7 +27,7 @@ const kinds = {
     options(),
     h("div.fields",
       edit.number("min", "Choose at least", "0 allows a blank vote.", "1"),
-      edit.number("max", "Choose at most", "If empty: 1, the seats, or all that other limits allow."),
+      edit.number("max", "Choose at most", "If empty: 1, whatever the seats, or all that other limits allow."),
       edit.number("max_cost", "Spend at most", "Gives each voter a basket.")),
     h("div.fields", seats(edit, "With no seats or funds, nobody is named a winner."), funds(edit)),
     edit.tick("optional", "Let voters abstain"),
