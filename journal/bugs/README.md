@@ -111,6 +111,8 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 ## Mended
 
+- [One padded command could give replicas of 3.1 and of 4 different states](padded-command-parts-the-builds.md)
+- [Three errors in the count of voters who were given up long ago](given-up-for-good.md)
 - [Pages said what was no longer so, or stood in a voter's way](pages-untruths-and-obstacles.md)
 - [The same file gave each voter three picks, where it had given one](seats-changed-the-picks.md)
 - [The console's errors of saving outlive their cause](save-errors-outlive-their-cause.md)

@@ -130,6 +130,22 @@ func TestBugRestartsLoseTheWarningOfTheCapInEdition4(t *testing.T) {
 	inEdition(t, genesis.ServiceEdition, func(t *testing.T, n *bubble.Network) { warnsOfTheCap(t, n, restartGateways) })
 }
 
+func TestAVoterWhoIsCountedWithALowerWeightLeavesNoWarning(t *testing.T) {
+	inEdition(t, genesis.ServiceEdition, func(t *testing.T, n *bubble.Network) {
+		p := n.Request(n.Spec(10 * time.Second))
+		_, err := p.Vote(0, voting.Answer{0})
+		check(t, err)
+		heavy := organising.New(n.Client).PassFor(n.Treasury, p.Job, organising.Voter{Serial: 1, Weight: 100})
+		_, err = p.VoteWith(heavy, voting.Answer{1})
+		wantReason(t, err, api.Reason_REASON_OVER_WEIGHT)
+		_, err = p.Vote(1, voting.Answer{1})
+		check(t, err)
+		if signs := p.Result().ShutOut; signs.Possible() {
+			t.Error(signs.Sentences())
+		}
+	})
+}
+
 // warnsOfTheCap has a voter refused long before the close, and returns what the result says.
 func warnsOfTheCap(t *testing.T, n *bubble.Network, meanwhile func(*bubble.Network)) string {
 	p := n.Request(n.Spec(100 * time.Second))

@@ -559,6 +559,36 @@ func TestANoticeMayBeThatOfAChangeWhichWentElsewhere(t *testing.T) {
 	s.until(0).says(0, 2)
 }
 
+func TestASecondChangeDoesNotBringBackTheNoticeOfOneThatWentElsewhere(t *testing.T) {
+	s := usual(t).until(-190_000)
+	send := func(serial, turn uint32, notice byte) {
+		who := Voter{Poll: 1, Serial: serial, Turn: turn}
+		s.Enter(who, Sighting{Digest: Digest{notice}, Notice: Digest{notice}, HereMs: closeMs + s.now, FirstMs: Never})
+		s.Leave(who)
+	}
+	for serial := range uint32(3) {
+		send(serial, AnyChange, 1)
+		s.Taken(1, serial, 1, false)
+	}
+	s.until(-170_000)
+	send(1, AnyChange, 2)
+	send(2, AnyChange, 2) // whose change alone never comes
+	for serial := range uint32(2) {
+		send(serial, 2, 2)
+		s.Taken(1, serial, 2, false)
+	}
+	s.until(0).says(0, 1)
+}
+
+func TestAnOlderLinkDoesNotEndTheWarningOfItsSuccessor(t *testing.T) {
+	s, renewed := usual(t), ann
+	renewed.Generation = 1
+	s.stub(renewed)
+	s.until(-20_000).stub(ann)
+	s.Barred(ann)
+	s.until(0).says(0, 1)
+}
+
 func TestANoticeThatItsOwnChangeHasOvertakenIsNoLoss(t *testing.T) {
 	s := usual(t).until(-20_000)
 	send := func(serial, turn uint32, notice byte) {

@@ -1,6 +1,6 @@
 package awaited
 
-// A voter who has long been silent is remembered only by their turn, which is enough to warn of them until the log has its row.
+// A voter who has long been silent is remembered only by their turn and generation, which is enough to warn of them until the log has its row.
 
 import "time"
 
@@ -26,7 +26,7 @@ func (c *Core) tellLoss(v *voter, why string) {
 // tellSilence is for a voter who has just been silent for W.
 func (c *Core) tellSilence(v *voter) {
 	switch {
-	case v.state != expected || v.mayBeCounted:
+	case v.state != expected || v.mayBeCounted():
 	case v.backMs != 0:
 		c.tellLoss(v, "they found no room, and did not come back")
 	case v.Turn == AnyChange:
@@ -50,10 +50,12 @@ func (c *Core) tellStalls(p *poll) {
 // forget removes a voter who has nothing under way. One who was expected still counts as given up.
 func (c *Core) forget(v *voter) {
 	p, key := v.poll, turn{v.Serial, v.Turn}
-	switch {
-	case (v.state != expected && v.state != givenUp) || v.mayBeCounted || p.gone[key]:
+	switch generation, isGone := p.gone[key]; {
+	case (v.state != expected && v.state != givenUp) || v.mayBeCounted():
+	case isGone:
+		p.gone[key] = max(generation, v.Generation)
 	case c.gone < goneFactor*c.cfg.Voters || len(p.gone) < leastGone:
-		p.gone[key], c.gone = true, c.gone+1
+		p.gone[key], c.gone = v.Generation, c.gone+1
 	default:
 		p.unnamed++
 	}
@@ -63,7 +65,7 @@ func (c *Core) forget(v *voter) {
 
 // recall ends the warning of a voter who is gone.
 func (c *Core) recall(p *poll, key turn) {
-	if p.gone[key] {
+	if _, isGone := p.gone[key]; isGone {
 		delete(p.gone, key)
 		c.gone--
 	}
