@@ -33,7 +33,9 @@ Some rules hold only for polls requested under edition 5, so an auditor must be 
 
 Records carry it as `Job.edition`, but for an archive's `poll.json`. Both audits of 3.1 passed three archives of edition 5: one that was extended, one that was closed early, and one
 whose cap kept a voter out, of which they warned. They refused one that was set aside, by the name of its field. On a network of processes that had gone on to edition 5, 3.1's commands made a poll, voted, read its result, exported it, and audited it and the log, and its second verifier passed a quick audit.
-The upgrade trial, from this build in edition 4, completed 32 polls of 32. No node of 3.1 has met edition 5 yet.
+The upgrade trial, from this build in edition 4, completed 32 polls of 32.
+With every gateway and operator on 3.1, a ledger in edition 5 completed two polls of two, and refused two ended links' changes at once, to both versions' commands. No box of 3.1 has met it.
+Editions 1 to 4 gave the same leaves, refusals and stored state as 3.1's rules, over 183,000 seeded entries with capacities, shards, moves and refused rows. [Decoding did not](bugs/padded-command-parts-the-builds.md).
 
 ## Rules that are built
 
@@ -85,7 +87,8 @@ These points were settled against the design's invariants and faults. The first 
 All three hold for any poll that is open in edition 5. Neither audit changes: they cannot see beats, and already allow a seal from the close on, and a last moment up to G before the deadline.
 
 1. **A poll with no turn left is sealed at its close.** Before, a dead gateway cost it 27 s even if everybody had voted. Spare numbers count as turns, since their voters may be on their way.
-2. **A long dead gateway holds nothing.** That takes no live run from 30 s before the close, and a break that covers those 30 s from each listed gateway that has no trouble, of which there must be one.
+2. **A long dead gateway holds nothing.** That takes no live run from 30 s before the close, and a break that covers those 30 s from each listed gateway that is neither absent nor unreachable, of which there must be one.
+   At first a witness had to have no trouble at all. Then one voter who closed a tab silenced an honest gateway, and left a liar as the only witness.
    Beats have those breaks already, so there is no new field. A run with 256 breaks is not believed, since it joins breaks and so may hide a time in which the URL worked. The result still warns.
    On real nodes with one of two gateways dead, the seal came within a second of the close, where one whose gateway had just died waited 27 s.
 3. **G stops while over half of the listed gateways say that the shard is crowded,** for at most an hour or a quarter of the window, and never for a poll with gateways of its own. No gateway says so yet.
@@ -107,7 +110,7 @@ One entry seals at most 2,000 polls before their last moment, those with the ear
 A sorted list with running sums would be shorter, but is still linear when closes differ. A tree over all milliseconds, kept in a map, would take some 80 MB. Neither was built.
 
 **A shard that is out** got three of six new polls, which were charged and took no vote. The rules now pass over one that every live gateway names in `shards_out`, and refuse unpaid if that leaves none.
-That needs no new field, but gateways name only shards with a closed poll so far. A mark for "I have looked at every shard" was rejected: beside gateways of 3.1, one liar could then stop all sales.
+That needs no new field, but gateways name only shards with a poll that is closed and unsealed so far, so real nodes still sold six polls of six into a dead one. A mark for "I have looked at every shard" was rejected: beside gateways of 3.1, one liar could then stop all sales.
 
 **The price.** The charge doubled with every 500 open polls, and so forty times for 20,000. It now goes by the open polls for each open shard. The last of 20,000 then costs four times the first on 16 shards,
 and 32 times on eight, where `doubling-polls` must be 626 or more to keep it under ten. A new setting was rejected, since 3.1 refuses a genesis that has one. Shards that are out still count, or a quote would change with each fault.
@@ -147,8 +150,15 @@ Texts in several languages, paper ballots and pictures have no format yet.
 
 The rules refuse `draw_window_ms`, `electorate`, `base`, `SetElectorate` and version 4. Nothing sets `Operator.edition`, a box's `full` or the status's `fifth_edition_leaf`, or reads `GetBlobs`' poll number. Before the edition is turned on:
 
+- **Decide whether the seal's second rule may narrow a promise.** Take two gateways. An honest one loses the ledger 33 s before the close, and goes on giving tickets. The other lies that its URL is dead.
+  In edition 4 those voters are counted if it is back within D. In edition 5 the seal comes at the close, and only warns. Asking for two witnesses would keep the promise, and cost a network of two gateways the rule.
+- Take only a command's one encoding, or the next edition must [hide its fields](bugs/padded-command-parts-the-builds.md) as this one does.
+- Have the gateway tell the ledger of a voter whom it refuses as `OverWeight` on a stub, or a restart still loses that warning. The ledger's count is of rows, so it has repeats, and keeps a voter who was later counted with a lower weight.
+- Let boxes pass over a `Worked` leaf with no piece. The leaf is logged before its first piece is added, and that can still fail.
 - Serve work.proto, and teach the replicas the index of work at boxes. Until then the retention would release blobs that were never kept.
-- Refuse attested dealings and shares as `Unavailable`, and delete the allowance in `State.unworked` for a shard that has never carried work.
+- Refuse attested dealings and shares as `Unavailable`, and delete the allowance in `State.unworked` for a shard that has never carried work. Its twin in `State.noteWorked` must go too, or the wait before a shard's first words is forgotten when they come.
+  The leader's empty call each second must land with the first carrier. Without it a shard that has once carried work counts as idle from then on, and no member is ever named.
+- Teach `desk.timeLeft` the time that a crowd adds, or gateways will hurry voters for a last moment that has moved.
 - Have gateways name every shard that is out, and those that are crowded. They must send `shards_crowded` only once the edition has begun.
 - Have the leader send an entry at once while cleared polls are left over from the 2,000.
 - In the lab's checker, drop D from `sealDue` for the seal's first two rules, allow for the third in `sealsBy`, and accept a `Trouble` with no gateway.

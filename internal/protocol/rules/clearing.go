@@ -135,7 +135,7 @@ func (s *State) holdsSeal(p post, j *openJob) bool {
 }
 
 // isLongDead reports whether, from edition 5, a gateway can have no voter of a job: it had no live run in the last V
-// before the close, nor since, and every listed gateway that has no trouble found its URL dead throughout.
+// before the close, nor since, and every listed gateway that is believed found its URL dead throughout.
 func (s *State) isLongDead(p post, posts []post, j *openJob) bool {
 	from := j.record.ClosesMs() - intake.V.Milliseconds()
 	ranSince := func(run *rulespb.Runs_Run) bool { return s.lapseOf(run) > from }
@@ -144,7 +144,7 @@ func (s *State) isLongDead(p post, posts []post, j *openJob) bool {
 	}
 	witnessed := false
 	for _, witness := range posts {
-		if !s.isNetworkGateway(witness.key) || len(witness.runs) == 0 || witness.missed(j) || !isNoTrouble(s.ownTrouble(witness, j)) {
+		if !s.isNetworkGateway(witness.key) || len(witness.runs) == 0 || witness.missed(j) || !isBelieved(s.ownTrouble(witness, j)) {
 			continue
 		}
 		if !witness.foundDead(p.key, from, j.record.ClosesMs()) {

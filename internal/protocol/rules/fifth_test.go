@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
@@ -183,6 +184,32 @@ func TestACrowdStopsGOnlyOnTheWordOfMostGateways(t *testing.T) {
 		w.until(c.want.Seconds(), "a", "b")
 		if sealed := w.disk.job(1).Sealed; !sealed.GetCutShort() || sealed.TimeMs != w.at(c.want.Seconds()) || records.LoggedLastMoment(w.disk.job(1)) != sealed.TimeMs {
 			t.Errorf("%s: the seal is %v", name, sealed)
+		}
+	}
+}
+
+// Gateway b has no run, and a says that its URL is dead. Any voter can have c give somebody up, which must not silence c.
+func TestAGatewayThatGaveAVoterUpIsStillAWitness(t *testing.T) {
+	for _, agrees := range []bool{false, true} {
+		g := boxedGenesis()
+		g.Edition = rules.FifthEdition
+		g.Gateways = append(g.Gateways, genesis.Gateway{Key: keyOf("c"), URL: "https://c", Address: "c:1"})
+		w, spec := boxedWorld(t, g), (&commands{now: epoch}).specV3()
+		spec.ClosesMs, spec.DecryptWindowMs = spec.ClosesMs+60_000, time.Hour.Milliseconds()
+		id := w.keyed(spec)
+		w.must(w.bundle("a", rowOf(id, 0, 0), rowOf(id, 1, 0)))
+		for w.disk.job(id).Sealed == nil {
+			w.now = w.now.Add(time.Second)
+			for _, command := range []*rulespb.Command{w.beat("a", 1), w.beat("c", 1, &api.Beat_Poll{Job: id, GivenUp: 1})} {
+				beat := command.GetBeats().Beats[0]
+				if beat.Service = (&api.Service{SinceMs: 1, UntilMs: beat.TimeMs}); agrees || nameOf(beat.Gateway) == "a" {
+					beat.Service.Breaks = []*api.Service_Break{{Gateway: keyOf("b"), FromMs: 1, UntilMs: beat.TimeMs}}
+				}
+				w.must(command)
+			}
+		}
+		if waitedMs := w.disk.job(id).Sealed.TimeMs - spec.ClosesMs; (waitedMs == 0) != agrees {
+			t.Errorf("the seal waited %d ms; that c found b dead too is %v", waitedMs, agrees)
 		}
 	}
 }

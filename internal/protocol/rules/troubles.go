@@ -33,10 +33,9 @@ func (s *State) unproved(j *openJob) []*api.Trouble {
 	}
 	posts := s.postsOf(j)
 	troubles := make([]*api.Trouble, len(posts))
-	// One that was itself cut off finds every URL dead. The result names it, so its word can be spared.
 	var witnesses []post
 	for i, p := range posts {
-		if troubles[i] = s.ownTrouble(p, j); !troubles[i].Absent && !troubles[i].Unreachable {
+		if troubles[i] = s.ownTrouble(p, j); isBelieved(troubles[i]) {
 			witnesses = append(witnesses, p)
 		}
 	}
@@ -58,6 +57,10 @@ func (s *State) servedWell(j *openJob, troubles []*api.Trouble) (count uint32) {
 	}
 	return count
 }
+
+// isBelieved reports whether a gateway with some trouble of its own is a witness of the others. One that was
+// itself cut off finds every URL dead. The result names it, so its word can be spared.
+func isBelieved(t *api.Trouble) bool { return !t.Absent && !t.Unreachable }
 
 func isNoTrouble(t *api.Trouble) bool {
 	return !t.Absent && !t.Unreachable && t.GivenUp == 0 && t.Awaited == 0
