@@ -117,6 +117,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [The same file gave each voter three picks, where it had given one](seats-changed-the-picks.md)
 - [The console's errors of saving outlive their cause](save-errors-outlive-their-cause.md)
 - [A meeting's screens and rules disagreed: set aside, the quorum, an extension](set-aside-quorum-and-extension.md)
+- [Moving between a roll's polls left things behind](moving-between-a-rolls-polls.md)
 - [One poll's opening rush shut out others' voters, with no warning](opening-rush-left-no-warning.md)
 - [A crowd that outnumbered the connections stopped receipts](crowd-outnumbers-the-connections.md)
 - [Large cookies shut a voter out](large-cookies.md)

@@ -1,6 +1,7 @@
 package browsertest
 
 import (
+	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -22,9 +23,9 @@ const olderBrowser = `for (const [owner, names] of [
 func TestAMeetingOnOddDevices(t *testing.T) {
 	inBrowser(t)
 	b, n := startBrowser(t), startNetwork(t, "toy", 3, 2)
-	openWith := func(t *testing.T, script, url string) *tab {
+	openWith := func(t *testing.T, script, link string) *tab {
 		page := b.incognito(t, "").open(t, phone, "about:blank")
-		page.reopen(script, url)
+		page.reopen(script, link)
 		return page
 	}
 
@@ -72,8 +73,10 @@ func TestAMeetingOnOddDevices(t *testing.T) {
 		m := n.convene(t, 4)
 		m.move(library.Poll{Title: "Adjourn"})
 		link := organising.NamedLink(n.gateway+m.pathOf(0), "Zoë Berg")
-		for _, mangled := range []string{"/vote%23", "/vote/#", "/vote/%23", "/vote%2523"} {
-			page := openWith(t, "", strings.Replace(link, "/vote#", mangled, 1))
+		site, rest, _ := strings.Cut(link, "#")
+		whole := url.QueryEscape(rest)
+		for _, mangled := range []string{"%23" + rest, "/#" + rest, "/%23" + rest, "%2523" + rest, "%23" + whole, "#" + whole, "%2523" + url.QueryEscape(whole)} {
+			page := openWith(t, "", site+mangled)
 			page.await("main[data-screen=questions] .holder", "Zoë Berg")
 			if address := evaluate[string](page, "location.href"); strings.Contains(address, "qg3") {
 				t.Errorf("the address is still %s", address)

@@ -63,7 +63,7 @@ export function cover(screen) {
 }
 
 /** A ballot on its way stays in view, since its page must be kept open. */
-const isBusySending = () => isShowing("sending") || isShowing("retrying");
+export const isBusySending = () => isShowing("sending") || isShowing("retrying");
 const mayCover = () => Boolean(covering) && !isBusySending();
 
 /** Sets the function that makes the line above every screen. */

@@ -2,7 +2,7 @@
 
 import { Booth } from "./booth.js";
 import { checkClock, now } from "./clock.js";
-import { setHall } from "./frame.js";
+import { isBusySending, setHall } from "./frame.js";
 import { agenda } from "./meeting.js";
 import { followWhileShown } from "./news.js";
 import { opening } from "./screens.js";
@@ -62,12 +62,16 @@ export class Hall {
   }
 
   /**
-   * Follows the address to the list or one of its polls, and reports whether it is such a one.
+   * Follows the address to the list or one of its polls, and reports whether it is such a one. A ballot that only this page has stays in view.
    * @param {{poll: number, serial: number} | null} voter
    */
   goTo(voter) {
     const isList = voter?.poll === this.#holder.poll;
     if (voter?.serial !== this.#holder.serial || !(isList || this.#items?.some(({ id }) => id === voter.poll))) return false;
+    if (isBusySending() && this.#booth?.hasUnsavedBallot) {
+      history.replaceState(stateAt(0), "", this.#addressOf(this.#boothPoll));
+      return true;
+    }
     this.#leaveBooth();
     history.replaceState(stateAt(history.state?.step), "");
     if (!isList) {

@@ -38,10 +38,11 @@ function voterAt(address) {
   return match && { poll: Number(match[1]), serial: Number(match[2]) };
 }
 
-/** Some mail filters and apps escape a link's "#", which puts the rest of it in the path. */
+/** Some mail filters and apps escape a link's "#", which puts the rest of it in the path. If the "&" after the pass is escaped too, so is the name. */
 function fragmentOfAddress() {
-  const escaped = /^\/vote\/?%(?:25)*23(.*)/.exec(location.pathname)?.[1];
-  return escaped ? escaped.replace(/%(?:25)*(26|3D)/gi, (_, code) => decodeURIComponent(`%${code}`)) : location.hash.slice(1);
+  let fragment = /^\/vote\/?%(?:25)*23(.*)/.exec(location.pathname)?.[1] ?? location.hash.slice(1);
+  while (/^[\w-]+%(?:25)*26/.test(fragment)) fragment = attempt(() => decodeURIComponent(fragment)) ?? fragment.split("%")[0];
+  return fragment;
 }
 
 /** Returns the tab's pass and the voter in the address, and moves a pass out of the address bar. With a link that has just been opened, it gives {name} too. */
