@@ -113,6 +113,9 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 - [One padded command could give replicas of 3.1 and of 4 different states](padded-command-parts-the-builds.md)
 - [Three errors in the count of voters who were given up long ago](given-up-for-good.md)
+- [A reset called nothing lost, beside a checkpoint that showed a loss](reset-ignored-a-conflicting-checkpoint.md)
+- [A disk from before the upgrade waited for no gateway](old-disk-from-before-the-upgrade.md)
+- [A gate applied a whole log in one batch](rehearsal-in-one-batch.md)
 - [Pages said what was no longer so, or stood in a voter's way](pages-untruths-and-obstacles.md)
 - [The same file gave each voter three picks, where it had given one](seats-changed-the-picks.md)
 - [The console's errors of saving outlive their cause](save-errors-outlive-their-cause.md)

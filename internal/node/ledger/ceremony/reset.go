@@ -21,6 +21,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/reset"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/state"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/witnesses"
 	"github.com/quorumglass/quorumglass/internal/protocol/authority"
 	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
@@ -82,7 +83,7 @@ func (s *Stopped) readFloor() (floor.Contents, error) {
 	return found, err
 }
 
-// Report signs the replica's floor. One that is missing, damaged or marked counts as restored.
+// Report signs the replica's floor. One that is missing, damaged or marked counts as restored, and so does one that a gateway has contradicted.
 func (s *Stopped) Report(fromCopy bool) (reset.Report, error) {
 	book, unlock, err := s.lock()
 	if err != nil {
@@ -103,7 +104,8 @@ func (s *Stopped) Report(fromCopy bool) (reset.Report, error) {
 	found, err := s.readFloor()
 	report := reset.Report{
 		Era: own[:], Replica: seat + 1, Floor: reset.HeadOf(found.Head), Refusals: found.Refusals,
-		Restored: fromCopy || found.Head.N == 0 || s.home.Marks().Marked(), Made: time.Now().UTC(), Records: known.Records(),
+		Restored: fromCopy || found.Head.N == 0 || s.home.Marks().Marked() || witnesses.KeepsConflict(s.home.Marks().Keys),
+		Made:     time.Now().UTC(), Records: known.Records(),
 	}
 	if file, err := os.Stat(s.home.Path(floor.Name)); home.IsUnread(err) {
 		return reset.Report{}, err

@@ -218,6 +218,37 @@ func TestACheckpointThatComesTooLateStopsOnlyItsGateway(t *testing.T) {
 	}
 }
 
+// The keepers know of no restore, so none says that theirs is a copy.
+func TestAResetAfterAConflictingCheckpointIsALoss(t *testing.T) {
+	withKeepers(t, 2, 3, func(k *crew) {
+		k.putAllBack(snapshot)
+		start(k.Replicas...)
+		node, ended := k.runGateway(k.Gateways[0].KeysDir, strings.TrimPrefix(k.Genesis.Gateways[0].URL, "http://"))
+		<-ended
+		node.Kill()
+		each(k.Replicas, (*bubble.Node).Stop)
+		plan, verdict := k.plan(k.Replicas)
+		if verdict.Loss == "" {
+			k.t.Fatalf("a plan that lacks a confirmed ballot loses nothing: %+v", verdict)
+		}
+		k.apply(plan, verdict)
+		start(slices.Concat(k.Gateways, k.Operators)...)
+		time.Sleep(20 * time.Second) // for the operators' new keys
+		openPoll(k.t, k.Network, 20*time.Second).check()
+	})
+}
+
+// A snapshot from just before an upgrade has no note that it has served.
+func TestADiskThatVersion31LastRanWaitsForTheGateways(t *testing.T) {
+	withKeepers(t, 1, 1, func(k *crew) {
+		k.putAllBack(snapshot)
+		must(0, os.Remove(filepath.Join(k.Replicas[0].KeysDir, "served")))
+		k.Replicas[0].Start()
+		time.Sleep(time.Second)
+		k.requireVetoed(k.Replicas[0])
+	})
+}
+
 func TestAGatewayServesWhateverItsCheckpointsFileHolds(t *testing.T) {
 	withKeepers(t, 1, 1, func(k *crew) {
 		node := k.Gateways[0]

@@ -1,7 +1,8 @@
 package replica
 
 import (
-	"math"
+	"cmp"
+	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -22,26 +23,60 @@ type Witnesses interface {
 	Extends(db pebble.Reader) (leaves uint64, extends bool, err error)
 }
 
+// rehearsalBytes is how much of the log is applied at once. A blank replica has all that came after the last snapshot to apply.
+const rehearsalBytes = 1 << 20
+
 func (l *loop) rehearse(asked core.Rehearsal) event {
 	var leaves uint64
 	var extends bool
 	witnesses := l.r.cfg.Witnesses
-	err := func() error {
-		unapplied, err := l.r.store.Offer(asked.From.Index+1, asked.Last+1, math.MaxUint64)
-		if err != nil {
-			return err
-		}
+	err := l.r.store.WithScratch(func(db *pebble.DB) error {
 		app, err := witnesses.Understudy()
 		if err != nil {
 			return err
 		}
-		_, err = rehearse(app, l.r.store, core.Replay(asked.From, unapplied), func(db pebble.Reader) (err error) {
-			leaves, extends, err = witnesses.Extends(db)
+		if err := app.Load(db); err != nil {
 			return err
-		})
+		}
+		defer app.Unload()
+		if err := l.r.replay(asked, app, db); err != nil {
+			return err
+		}
+		leaves, extends, err = witnesses.Extends(db)
 		return err
-	}()
+	})
 	return func(n *core.Node) { n.Rehearsed(leaves, extends, err) }
+}
+
+// replay applies the log to another application, which has loaded a copy of the database.
+func (r *Replica) replay(asked core.Rehearsal, app Application, db *pebble.DB) error {
+	for at := asked.From; at.Index < asked.Last; {
+		log, err := r.store.Offer(at.Index+1, asked.Last+1, rehearsalBytes)
+		if err := cmp.Or(err, r.ctx.Err()); err != nil {
+			return err
+		}
+		entries := entriesOf(core.Replay(at, log))
+		if at.Index += uint64(len(log)); len(entries) == 0 {
+			continue
+		}
+		at.Time = entries[len(entries)-1].Time.UnixNano()
+		tx := &Tx{Batch: db.NewIndexedBatch()}
+		if _, err = app.Apply(tx, entries); err == nil {
+			err = tx.Commit(pebble.NoSync)
+		}
+		if err := errors.Join(err, tx.Close()); err != nil {
+			return err
+		}
+		app.Applied()
+	}
+	return nil
+}
+
+func entriesOf(replayed []core.Entry) (entries []Entry) {
+	for _, e := range replayed {
+		entries = append(entries, entryOf(e))
+	}
+	return entries
 }
 
 // rehearse applies entries to a transaction that is never committed.
@@ -52,11 +87,7 @@ func rehearse(app Application, s *store.Store, unapplied []core.Entry, look func
 	defer app.Unload()
 	tx := &Tx{Batch: s.DB().NewIndexedBatch()}
 	defer tx.Close()
-	var entries []Entry
-	for _, e := range unapplied {
-		entries = append(entries, entryOf(e))
-	}
-	if len(entries) > 0 {
+	if entries := entriesOf(unapplied); len(entries) > 0 {
 		if results, err = app.Apply(tx, entries); err != nil {
 			return nil, err
 		}

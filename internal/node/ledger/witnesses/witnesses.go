@@ -247,9 +247,14 @@ func (p *Panel) keepConflict(shown showing) {
 }
 
 // HasConflict reports whether a conflicting checkpoint has been shown, and its keeper has yet to take it away.
-func (p *Panel) HasConflict() bool {
-	_, err := os.Stat(filepath.Join(p.cfg.KeysDir, ConflictName))
-	return err == nil || p.unsaved.Load()
+func (p *Panel) HasConflict() bool { return KeepsConflict(p.cfg.KeysDir) || p.unsaved.Load() }
+
+// KeepsConflict reports whether a keys folder has such a checkpoint. Its floor may then be old, however it looks.
+func KeepsConflict(keysDir string) bool { return has(keysDir, ConflictName) }
+
+func has(keysDir, name string) bool {
+	_, err := os.Stat(filepath.Join(keysDir, name))
+	return err == nil
 }
 
 // HasServed reports whether [Panel.NoteServing] has been called in this era, by any process.
@@ -257,6 +262,9 @@ func (p *Panel) HasServed() bool {
 	text, _ := os.ReadFile(filepath.Join(p.cfg.KeysDir, servedName)) // without it the others' word will do
 	return string(text) == eras.Name(p.own.EraID())
 }
+
+// HasEverServed is [Panel.HasServed] for any era. It is false for a folder that only version 3.1 has run.
+func (p *Panel) HasEverServed() bool { return has(p.cfg.KeysDir, servedName) }
 
 // NoteServing has later starts in this era wait for the gateways.
 func (p *Panel) NoteServing() error {

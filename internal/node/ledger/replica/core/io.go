@@ -112,7 +112,7 @@ type SnapshotFetch struct {
 	AtLeast uint64
 }
 
-// A Rehearsal asks for the log to be applied up to its last entry, in a transaction that is thrown away.
+// A Rehearsal asks for the log to be applied up to its last entry, to a copy of the state that is thrown away.
 type Rehearsal struct {
 	From Progress
 	Last uint64

@@ -97,10 +97,14 @@ func (n *Node) refuseForWitness(why string) {
 // awaitsWitnesses is false at an era's first opening. No gateway can have a checkpoint of it, or know of its newcomers.
 func (n *Node) awaitsWitnesses() bool {
 	g, wait := n.gate, witnessWait
-	if len(n.cfg.Barred) > 0 || slices.ContainsFunc(g.answers, (*peerpb.Status).GetBlank) || len(n.blankMembers()) > 0 {
+	switch served := slices.ContainsFunc(g.answers, (*peerpb.Status).GetServed); {
+	case !served && !n.cfg.MayHaveServed:
+		return false
+	case !served: // its gateways may not be witnesses yet, so the short wait must do
+	case len(n.cfg.Barred) > 0 || slices.ContainsFunc(g.answers, (*peerpb.Status).GetBlank) || len(n.blankMembers()) > 0:
 		wait = witnessWaitAfterLoss
 	}
-	return n.witnesses.Silent > 0 && n.awake < wait && slices.ContainsFunc(g.answers, (*peerpb.Status).GetServed)
+	return n.witnesses.Silent > 0 && n.awake < wait
 }
 
 // rehearse is for a gate that has copied the best log, and has nothing else under way.
