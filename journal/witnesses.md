@@ -28,7 +28,7 @@ Choices that the design left open:
 - **When it saves.** At once, and then at most once a second. So a power cut that takes the gateway too loses at most the last second's evidence.
 - **Whether the best log is long enough.** As a rule some replica's floor is as long as the checkpoint, and the best log reaches that floor's entry. But floors may all be old beside a whole log, and version 3.1 reports none. Floors alone stalled some of the prototype's schedules. So the gate then copies the best log, applies it to a second state on [a copy of the database](bugs/rehearsal-in-one-batch.md), and polls again. The outcome is kept for that log and checkpoint, or a closed gate would apply the log ten times a second.
 - **What an era's first opening is.** A floor cannot tell: an idle ledger signs no new leaf after a handover, and an offline copy has the era's first floor. So a replica writes `keys/served` when it first serves in an era, and the gate waits if any member has that. A folder that only 3.1 has run has no such note, and [waits 2 s](bugs/old-disk-from-before-the-upgrade.md).
-- **A gateway that was listed after the backup** sends the proof of the settings that list it. It is heeded, though nobody knows to wait for it.
+- **A gateway that was listed after the backup** sends the proof of the settings that list it. It is heeded, and the gate then [awaits the gateways of those settings](bugs/reset-waited-for-a-dropped-gateway.md).
 
 **A bug on the way.** A lone replica passes its gate inside `replica.Open`, before the node had said which gateways there are. So it waited for none, and opened on an old disk. The tests on real nodes caught it, and the core's simulation could not have.
 

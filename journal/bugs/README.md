@@ -114,6 +114,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [One padded command could give replicas of 3.1 and of 4 different states](padded-command-parts-the-builds.md)
 - [Three errors in the count of voters who were given up long ago](given-up-for-good.md)
 - [A reset called nothing lost, beside a checkpoint that showed a loss](reset-ignored-a-conflicting-checkpoint.md)
+- [A reset waited a minute for a gateway that was long gone](reset-waited-for-a-dropped-gateway.md)
 - [A disk from before the upgrade waited for no gateway](old-disk-from-before-the-upgrade.md)
 - [A gate applied a whole log in one batch](rehearsal-in-one-batch.md)
 - [Pages said what was no longer so, or stood in a voter's way](pages-untruths-and-obstacles.md)

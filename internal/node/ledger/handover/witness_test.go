@@ -185,6 +185,28 @@ func TestAGatewayThatWasListedAfterTheBackupIsAWitness(t *testing.T) {
 	})
 }
 
+// A replica that has set its database aside knows only the founding's gateways, and a bar brings the long wait.
+func TestAResetWaitsForNoGatewayThatWasDropped(t *testing.T) {
+	withKeepers(t, 2, 3, func(k *crew) {
+		settings, keys := k.Genesis.Settings, k.t.TempDir()
+		key := keyfile.Public(must(keyfile.Generate(filepath.Join(keys, "identity.key"))))
+		settings.Gateways = []genesis.Gateway{{Key: genesis.Hex(key), URL: "http://127.252.0.1:8080"}}
+		k.Amend(1, settings)
+		k.Gateways[0].Kill()
+		successor, _ := k.runGateway(keys, "127.252.0.1:8080")
+		successor.AwaitReady()
+		each(k.Replicas, (*bubble.Node).Stop)
+		plan, verdict := k.plan(k.Replicas)
+		k.applyStopped(&plan, verdict)
+		k.set(func() { k.barred = k.Replicas[2] })
+		began := time.Now()
+		start(k.Replicas[:2]...)
+		if took := time.Since(began); took > 10*time.Second {
+			k.t.Errorf("the ledger opened after %v", took)
+		}
+	})
+}
+
 func TestACheckpointThatComesTooLateStopsOnlyItsGateway(t *testing.T) {
 	for _, waived := range []bool{false, true} {
 		t.Run(fmt.Sprint("waived=", waived), func(t *testing.T) {

@@ -7,6 +7,7 @@ package witnesses
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -73,6 +74,19 @@ type Panel struct {
 	mu     sync.Mutex
 	listed []genesis.Gateway
 	shown  map[string]showing // by key
+	// proved is the latest list that a gateway has proved to be later than the disk's, or nil. The gate awaits those instead.
+	proved *listing
+}
+
+// A listing is the gateways of some settings.
+type listing struct {
+	eraMs    int64
+	number   uint64
+	gateways []genesis.Gateway
+}
+
+func (l listing) follows(other listing) bool {
+	return cmp.Or(cmp.Compare(l.eraMs, other.eraMs), cmp.Compare(l.number, other.number)) > 0
 }
 
 // A showing is what one gateway last showed.
@@ -107,7 +121,11 @@ func (p *Panel) List(gateways []genesis.Gateway) {
 
 func (p *Panel) summarize() {
 	var s summary
-	for _, gateway := range p.listed {
+	awaited := p.listed
+	if p.proved != nil {
+		awaited = p.proved.gateways
+	}
+	for _, gateway := range awaited {
 		if _, heard := p.shown[string(gateway.Key)]; !heard {
 			s.Silent++
 		}
@@ -150,7 +168,11 @@ func (p *Panel) Hear(ctx context.Context, caller ed25519.PublicKey, request *api
 	shown, heard := p.shown[string(caller)]
 	listed := lists(p.listed, caller)
 	p.mu.Unlock()
-	if !listed && (open || (!heard && !p.listedSince(caller, request))) {
+	var later *listing
+	if !open && !heard {
+		later = p.listedSince(caller, request)
+	}
+	if !listed && (open || (!heard && later == nil)) {
 		return nil, errUnlisted
 	}
 	if shown.text != request.Checkpoint {
@@ -158,6 +180,9 @@ func (p *Panel) Hear(ctx context.Context, caller ed25519.PublicKey, request *api
 	}
 	p.mu.Lock()
 	p.shown[string(caller)] = shown
+	if later != nil && (p.proved == nil || later.follows(*p.proved)) {
+		p.proved = later
+	}
 	p.summarize()
 	p.mu.Unlock()
 	if !open {
@@ -177,13 +202,13 @@ func lists(gateways []genesis.Gateway, key []byte) bool {
 	return slices.ContainsFunc(gateways, func(g genesis.Gateway) bool { return bytes.Equal(g.Key, key) })
 }
 
-// listedSince reports whether a request proves settings that list its caller, and are later than any on this disk.
-func (p *Panel) listedSince(caller []byte, request *api.ShowCheckpointRequest) bool {
+// listedSince returns nil unless a request proves settings that list its caller, and are later than any on this disk.
+func (p *Panel) listedSince(caller []byte, request *api.ShowCheckpointRequest) *listing {
 	founded := *p.own.Origin()
 	founded.Eras = nil
 	network, err := evidence.NewNetwork(&founded)
 	if err != nil {
-		return false
+		return nil
 	}
 	_, _ = network.Eras().Take(slices.Concat(p.cfg.Eras.Records(), request.Eras)...) // any that is false is passed over
 	settings, err := network.Settings(request.Settings)
@@ -191,8 +216,11 @@ func (p *Panel) listedSince(caller []byte, request *api.ShowCheckpointRequest) b
 		settings, err = network.Settings(nil)
 	}
 	applied := p.cfg.State.Summary()
-	isLater := network.Era().TimeMs() > applied.Era.TimeMs || settings.Number > applied.Settings
-	return err == nil && isLater && lists(settings.Gateways, caller)
+	proved := listing{network.Era().TimeMs(), settings.Number, settings.Gateways}
+	if err != nil || !proved.follows(listing{eraMs: applied.Era.TimeMs, number: applied.Settings}) || !lists(proved.gateways, caller) {
+		return nil
+	}
+	return &proved
 }
 
 // read takes a checkpoint that is false, or of an earlier era, for none.
