@@ -165,14 +165,17 @@ func TestRolledBackLedgerGetsNoSecondDecryption(t *testing.T) {
 	// One operator lives through the rollback, and the other sleeps through it.
 	awake, asleep := p.members[0], p.members[1]
 	asleep.Stop()
-	n.Gateways[0].Kill() // it would exit at the rollback, for its unit to start it again
+	gateway := n.Gateways[0]
+	gateway.Kill()
 	n.restart(func(node *devnet.Node) {
 		n.wipe(node)
 		n.check(os.CopyFS(node.DataDir, os.DirFS(backup)))
 		n.check(os.Remove(filepath.Join(node.KeysDir, "floor"))) // or it would sign no second history
+		// The gateway must forget too, or as a witness it would keep the ledger shut.
+		n.check(os.Remove(filepath.Join(gateway.KeysDir, "checkpoint.json")))
+		n.check(gateway.Start())
 	}, n.Ledgers...)
 	n.expectExit(awake, "contradicts")
-	n.check(n.Gateways[0].Start())
 
 	// A longer log is no better than a shorter one.
 	// The first client may have seen both histories, and would then believe neither.
