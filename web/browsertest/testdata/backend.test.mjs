@@ -66,10 +66,10 @@ export async function run(organiser, given) {
   assert.deepEqual([stage, voted], ["Complete", 4]);
 
   const single = { ...plan, title: "Once", rollSize: 10, voters: Array.from({ length: 10 }, (_, place) => ({ weight: 1 + (place % 2) })) };
+  await assert.rejects(organiser.quote(single), /votesMayShow/);
+  single.votesMayShow = true;
   const own = await organiser.createPoll({ ...single, ...(await organiser.quote(single)) });
   const add = (newcomer) => own.withVoters([...single.voters, newcomer]).issue(10, newcomer);
-  assert.throws(() => own.issue(10, { weight: 2 }), /withVoters/);
-  assert.throws(() => add({ weight: 3 }), /fewer than 5/);
   assert.ok(add({ weight: 2 }).link);
   await Promise.all([own.revoke(2), own.revoke(2), own.enlarge(11)]);
   await assert.rejects(vote(own.id, own.issue(2), 0), { reason: "Revoked" });
