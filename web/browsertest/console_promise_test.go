@@ -16,13 +16,20 @@ func TestAnExtensionKeepsThePromiseToStayOpen(t *testing.T) {
 	var poll uint64
 	var links []string
 	var firstClose time.Time
-	// Only the extension must come before the first close, so a machine that is too slow for that gets longer.
+	vote := func(link string) error {
+		_, err := m.chair.Cast(t.Context(), library.Ballot{Link: link, Answers: [][]int{{0}}})
+		return err
+	}
+	// Only one vote and the extension must come before the first close, so a machine that is too slow for that gets longer.
 	for open := 5 * time.Second; poll == 0; open *= 2 {
 		firstClose = time.Now().Add(open)
 		id, made, err := m.chair.Create(t.Context(), m.Treasury, library.Poll{
 			Title: "Lunch", Questions: []library.Question{{Options: []string{"Soup", "Salad"}}}, Voters: m.members, Committee: 3, MinBallots: 1,
 			Closes: firstClose, LatestClose: firstClose.Add(2 * time.Hour),
 		})
+		if err == nil {
+			err = vote(made[0]) // which waits for the key, as an extension does not
+		}
 		if err == nil {
 			err = m.chair.Extend(t.Context(), m.Treasury, id, firstClose.Add(time.Hour))
 		}
@@ -32,20 +39,15 @@ func TestAnExtensionKeepsThePromiseToStayOpen(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	vote := func(link string) {
-		_, err := m.chair.Cast(t.Context(), library.Ballot{Link: link, Answers: [][]int{{0}}})
-		must(t, err)
-	}
 	closeInJavaScript := func() string {
 		return m.organise(t, m.gateway, false, fmt.Sprintf(`console.log(await organiser.close(%d).then(() => "closed", String));`, poll))
 	}
-	vote(links[0])
 	time.Sleep(time.Until(firstClose))
 
 	wantAll(t, fmt.Sprint(m.chair.CloseEarly(t.Context(), m.Treasury, poll)), "voters were promised")
 	wantAll(t, closeInJavaScript(), "voters were promised")
-	vote(links[1])
-	vote(links[2])
+	must(t, vote(links[1]))
+	must(t, vote(links[2]))
 	wantAll(t, closeInJavaScript(), "closed")
 }
 
