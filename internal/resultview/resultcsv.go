@@ -24,11 +24,13 @@ type resultSheet struct {
 type resultRow struct {
 	cells    []string
 	labelled map[string]string
+	// turnout is that of the row's group, or else everybody's.
+	turnout [2]string
 }
 
 func (v Result) WriteCSV(w io.Writer) error {
 	var sheet resultSheet
-	sheet.addGroup(groupResult{Questions: v.Questions})
+	sheet.addGroup(groupResult{Ballots: v.Ballots, Weight: v.Weight, Questions: v.Questions})
 	for _, g := range v.Groups {
 		sheet.addGroup(g)
 	}
@@ -42,12 +44,12 @@ func (v Result) WriteCSV(w io.Writer) error {
 	if v.ShutOut != nil || v.Full {
 		sheet.addColumn("warning", "Voters who came in time may have been shut out.")
 	}
-	rows := [][]string{slices.Concat(csvHeader, sheet.labels)}
+	rows := [][]string{slices.Concat(csvHeader, sheet.labels, []string{"ballots", "weight"})}
 	for _, row := range sheet.rows {
 		for _, label := range sheet.labels {
 			row.cells = append(row.cells, row.labelled[label])
 		}
-		rows = append(rows, row.cells)
+		rows = append(rows, append(row.cells, row.turnout[:]...))
 	}
 	return organiser.WriteCSV(w, rows)
 }
@@ -63,8 +65,9 @@ func (s *resultSheet) addColumn(label, text string) {
 }
 
 func (s *resultSheet) addGroup(g groupResult) {
+	turnout := [2]string{fmt.Sprint(g.Ballots), string(g.Weight)}
 	if g.Withheld {
-		s.rows = append(s.rows, resultRow{cells: []string{1: "(withheld)", 9: roll.EscapeFormula(g.label())}})
+		s.rows = append(s.rows, resultRow{cells: []string{1: "(withheld)", 9: roll.EscapeFormula(g.label())}, turnout: turnout})
 		return
 	}
 	for _, q := range g.Questions {
@@ -75,7 +78,7 @@ func (s *resultSheet) addGroup(g groupResult) {
 			}
 			cells := []string{roll.EscapeFormula(q.Text), roll.EscapeFormula(o.Option), fmt.Sprint(o.Total),
 				ifAny(o.Mean), ifAny(o.Median), ifAny(o.Variance), string(o.Answered), place, counts, roll.EscapeFormula(g.label())}
-			s.rows = append(s.rows, resultRow{cells, s.label(q, i, o)})
+			s.rows = append(s.rows, resultRow{cells, s.label(q, i, o), turnout})
 		}
 	}
 }

@@ -74,6 +74,6 @@ func TestAHeadlineClaimsOnlyWhatItsQuestionDecides(t *testing.T) {
 	saved, err := os.ReadFile(browser.open(t, desktop, n.gateway+"/polls/1").download("#csv", "poll-1-result.csv"))
 	must(t, err)
 	for _, table := range []string{string(saved), n.cli(t, "results", "1", "--csv")} {
-		wantAll(t, table, "\ufeffquestion,", ",group,Borda points,above option 1 (Zoë),above option 2 (Bo)\n", "Who should chair?,Zoë,2,,,,,1,0 2,,2,,2\n")
+		wantAll(t, table, "\ufeffquestion,", ",group,Borda points,above option 1 (Zoë),above option 2 (Bo),ballots,weight\n", "Who should chair?,Zoë,2,,,,,1,0 2,,2,,2,3,3\n")
 	}
 }

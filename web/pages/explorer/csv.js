@@ -6,7 +6,7 @@ import { groupLabel } from "./words.js";
 
 /** @typedef {import("../../module/quorumglass.js").QuestionResult} Question */
 /** @typedef {Question["options"][number]} Option */
-/** @typedef {{breakdown?: string, group?: string, withheld?: boolean, questions?: Question[]}} Group */
+/** @typedef {{breakdown?: string, group?: string, ballots: number, weight: Cell, withheld?: boolean, questions?: Question[]}} Group */
 /** @typedef {{at: string, from: string, to: string}} Move */
 /** @typedef {string | number | undefined} Cell */
 
@@ -30,7 +30,7 @@ export function csvOf(result) {
   result.close_moves?.forEach((move, i) => addColumn(`move ${i + 1}`, sentenceOf(move)));
   if (result.quorum_met !== undefined) addColumn("quorum", result.quorum_met ? "met" : "not met, so nothing is decided");
   if (result.shut_out || result.full) addColumn("warning", "Voters who came in time may have been shut out.");
-  const table = [[...header, ...labels], ...rows.map(({ cells, labelled }) => [...cells, ...labels.map((label) => labelled.get(label))])];
+  const table = [[...header, ...labels, "ballots", "weight"], ...rows.map(({ cells, labelled, turnout }) => [...cells, ...labels.map((label) => labelled.get(label)), ...turnout])];
   return byteOrderMark + table.map((row) => `${row.map(cell).join(",")}\n`).join("");
 }
 
@@ -42,14 +42,14 @@ function sentenceOf({ at, from, to }) {
 
 /**
  * @param {Group} group
- * @returns {{cells: Cell[], labelled: Map<string, Cell>, isWithheld?: boolean}[]}
+ * @returns {{cells: Cell[], labelled: Map<string, Cell>, turnout: Cell[], isWithheld?: boolean}[]}
  */
-function rowsOfGroup({ breakdown, group: name, withheld, questions = [] }) {
-  const group = groupLabel(breakdown, name);
-  if (withheld) return [{ cells: ["", "(withheld)", ...Array(7).fill(""), group], labelled: new Map(), isWithheld: true }];
+function rowsOfGroup({ breakdown, group: name, ballots, weight, withheld, questions = [] }) {
+  const [group, turnout] = [groupLabel(breakdown, name), [ballots, weight]];
+  if (withheld) return [{ cells: ["", "(withheld)", ...Array(7).fill(""), group], labelled: new Map(), turnout, isWithheld: true }];
   return questions.flatMap((question) => /** @type {Option[]} */ (rowsOf(question)).map((row, i) => {
     const { option, total, mean, median, variance, answered, place, counts, beats } = row;
-    return { cells: [question.text, option, total, mean, median, variance, answered, place, (counts ?? beats)?.join(" "), group], labelled: label(question, row, i) };
+    return { cells: [question.text, option, total, mean, median, variance, answered, place, (counts ?? beats)?.join(" "), group], labelled: label(question, row, i), turnout };
   }));
 }
 
