@@ -863,6 +863,9 @@ The outside check's saved histories have capped polls, but no voter in them was 
 
 `TestOnlyTheVoterReachesInsideTheProduct` had failed since `net/client` was split. It now allows `voter.go` the two new packages whose code it used before, and no other file any.
 
+`make quick` failed, in 71e4a018 too. It gave `lab/sim` 40 schedules, which `-short` cut to two, with three polls. One of those rightly fails for too few ballots, so the floor of 75% complete could not hold.
+It now plays the 50 seeds of `-short`, with the same first seeds and floors. Another model checked that change, and found it as strict.
+
 ### The rest
 
 | Change | Verdict |
