@@ -3,7 +3,7 @@
 In version 3.1, five types had over 170 methods each, and four packages of 7,000 to 13,000 lines took most changes, so people who worked side by side met in the same files.
 We split `cli`, `organiser`, `net/client` and `node/ledger` by concern, and deleted what served only running nodes of 3.0 and older.
 
-| Methods of a type | 71e4a018 | dc093292 |
+| Methods of a type | 71e4a018 | 659fd4ba |
 |---|--:|--:|
 | `net/client.Client` | 226 | 119 |
 | `protocol/rules.State` | 212 | 232 |
@@ -14,32 +14,32 @@ We split `cli`, `organiser`, `net/client` and `node/ledger` by concern, and dele
 | `net/client/organising.Client` |  | 69 |
 | `net/client/voting.Client` |  | 36 |
 
-| Lines of one package | 71e4a018 | dc093292 |
+| Lines of one package | 71e4a018 | 659fd4ba |
 |---|--:|--:|
 | `cli` | 12,735 | 1,104 |
 | `cli/pollcmd` |  | 5,292 |
 | `organiser` | 10,732 | 6,110 |
 | `net/client` | 7,836 | 3,878 |
-| `node/ledger` | 7,071 | 4,912 |
-| `protocol/rules` | 6,144 | 6,524 |
+| `node/ledger` | 7,071 | 4,913 |
+| `protocol/rules` | 6,144 | 6,527 |
 
-| Lines of an area | 71e4a018 | dc093292 |
+| Lines of an area | 71e4a018 | 659fd4ba |
 |---|--:|--:|
-| `cli`, with `resultview` and `display` | 14,331 | 15,193 |
+| `cli`, with `resultview` and `display` | 14,331 | 15,295 |
 | `organiser` | 16,245 | 17,981 |
 | `net` | 17,035 | 18,456 |
-| `node/ledger` | 27,544 | 27,794 |
-| `node/gateway` | 8,138 | 8,768 |
+| `node/ledger` | 27,544 | 27,895 |
+| `node/gateway` | 8,138 | 8,790 |
 | `node/box` | 5,603 | 5,603 |
 | `node/operator` | 5,135 | 5,126 |
-| `protocol` | 15,017 | 15,853 |
+| `protocol` | 15,017 | 15,913 |
 | `crypto` | 12,661 | 12,661 |
-| `web` | 27,954 | 28,804 |
+| `web` | 27,954 | 28,830 |
 | `audit` and `client` | 5,944 | 6,004 |
-| `lab` and `blackbox` | 37,626 | 38,822 |
+| `lab` and `blackbox` | 37,626 | 38,856 |
 | the rest | 4,046 | 4,049 |
-| **All source** | 197,279 | 205,114 |
-| Tests | 109,504 | 115,793 |
+| **All source** | 197,279 | 205,459 |
+| Tests | 109,504 | 116,333 |
 
 The splits made packages smaller, and not the source: that grew by 4%. The same commits added edition 5, the witnesses, the lab's crowds and many mends, and these counts cannot tell those from the moves.
 The two cores, `rules.State` and `core.Node`, were not split, and grew. `organiser.Desk` and `ledger.node` are still large.
