@@ -873,7 +873,7 @@ It now plays the 50 seeds of `-short`, with the same first seeds and floors. Ano
 | The lab's checker lost its rules for members who kept ballots | As strict. Every run founds a network with boxes, and so never took those branches. The planted losses of disks now strike boxes |
 | It excuses a warning if a voter took over W to open a poll | On purpose: gateways now warn of that. Only voters with devices open polls, so no older workload can meet this excuse or the sleepers'. A new rule wants a warning for every timely voter who is lost, whatever the faults |
 | Its fixtures warn when they lose an early voter under a fault | Needed by that rule. The edges that they test have not moved |
-| `fork.txtar` and `TestAMemberCountsOnceThoughTheLedgerLosesTheirReplacement` restore the gateways too | On purpose: a gateway that remembers now keeps the ledger closed, which `TestARestoreOfEveryReplicaKeepsTheLedgerClosed` holds. Both still make their loss, and assert the same |
+| `fork.txtar`, `TestAMemberCountsOnceThoughTheLedgerLosesTheirReplacement` and `TestRolledBackLedgerGetsNoSecondDecryption` make the gateways forget too | On purpose: a gateway that remembers now keeps the ledger closed, which `TestARestoreOfEveryReplicaKeepsTheLedgerClosed` holds. All still make their loss, and assert the same |
 | Two tests of an undeclared old disk start the gateways before they want the ledger closed | They were expected failures, and the gateways are the mend. With no gateway that remembers, that loss is still unseen |
 | The boxes' rig answers the replicas as a gateway with no checkpoint | As strict. It shows nothing that could help them |
 | Handovers in the runbook's test and the outside check take `--now` | As strict. Without it they would wait for a lull, and meet no close |
@@ -885,6 +885,7 @@ It now plays the 50 seeds of `-short`, with the same first seeds and floors. Ano
 | The rules' property test lets a repeated command log a refusal; a seal may be early if its poll was set aside | Needed, since it now also plays editions in which both are the rule |
 | A voter's folder must show no vote *after their login* | Narrower than the expected failure that it replaces. SECURITY.md states what shows until then |
 | The client's test waits up to 30 s for a gateway to show a poll as cancelled | Weaker, and left so. A gateway answers from its own copy, and we found no promise that it is current. `Result` must still say so |
+| Results' CSV has two more columns; a test of extensions first awaits its poll's key | As strict. Each earlier cell and check is the same |
 | `bugtest.Open` | Stricter: a bug that hangs, or does not show in five runs, fails |
 | `.ci/run` in lanes | Every command is still run, and any lane's failure fails the run. The race detector skips open bugs' tests, whose races passed for their failures. The lab has six cores and not all, so its excuse of busy cores is nearer |
 
