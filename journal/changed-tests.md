@@ -846,7 +846,7 @@ We infer that the answer was the test's own proxy's 502, for a request that it c
 ## From version 3.1 to version 4
 
 A model that wrote none of these changes read them. It compared each function and variable of the tests and the lab with its form in 71e4a018, with package names taken out,
-and read the scripts' diffs. These are verdicts from reading: it undid no fix of the product to see a test fail.
+and read the scripts' diffs. These are verdicts from reading, except where they say what was run.
 
 71e4a018 has 2,682 tests, fuzz targets, benchmarks and examples. Apart from the `Bug` in a name, 52 of those names are gone, and no fuzz target. None was lost in a move of packages.
 Each is a mended bug's or was otherwise renamed, tested a guess or a path for running nodes of 3.0 that was deleted with it, or was [not a bug](not-bugs.md).
@@ -886,6 +886,7 @@ It now plays the 50 seeds of `-short`, with the same first seeds and floors. Ano
 | A voter's folder must show no vote *after their login* | Narrower than the expected failure that it replaces. SECURITY.md states what shows until then |
 | The client's test waits up to 30 s for a gateway to show a poll as cancelled | Weaker, and left so. A gateway answers from its own copy, and we found no promise that it is current. `Result` must still say so |
 | Results' CSV has two more columns; a test of extensions first awaits its poll's key | As strict. Each earlier cell and check is the same |
+| The JavaScript backend's test no longer adds a newcomer with no list | As strict. With the module's check taken out, `organising.test.js` fails |
 | `bugtest.Open` | Stricter: a bug that hangs, or does not show in five runs, fails |
 | `.ci/run` in lanes | Every command is still run, and any lane's failure fails the run. The race detector skips open bugs' tests, whose races passed for their failures. The lab has six cores and not all, so its excuse of busy cores is nearer |
 
