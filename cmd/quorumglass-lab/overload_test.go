@@ -38,6 +38,20 @@ func TestBugACrushOnFourCoresLosesVoters(t *testing.T) {
 	}
 }
 
+// It takes three minutes, and four cores. The lab has three of them, and every node shares the last.
+func TestBugAnOpeningRushLosesOtherPollsVoters(t *testing.T) {
+	bugtest.Heavy(t)
+	if bugtest.Open(t) {
+		return
+	}
+	report := filepath.Join(t.TempDir(), "small-opening.json")
+	err := command(t.Context(), t, "run", "../../workloads/small-opening.json", "--bin", product(t), "--dir", t.TempDir(), "--report", report)
+	// Only a lost voter shows this bug, and not whatever else may fail a run on a crowded machine.
+	if ballots := readReport(t, report).Ballots; ballots.LostOwed > 0 {
+		t.Errorf("%d voters were lost, of whom %d were owed a receipt: %v", ballots.Lost, ballots.LostOwed, err)
+	}
+}
+
 // It needs 32 quiet cores, 100 GB of memory and 40 GB of disk.
 func TestThreeThousandPollsAtOneCloseMissTheirDeadline(t *testing.T) {
 	bugtest.Heavy(t)

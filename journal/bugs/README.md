@@ -12,6 +12,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A voter with a ticket who falls silent early leaves no warning](silent-ticket-holder.md)
 - [A change from another device was lost unwarned](change-from-another-device.md)
 - [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
+- [One poll's opening rush shut out others' voters, with no warning](opening-rush-left-no-warning.md)
 - [Gateways that lag get more requests, and so lag more](lag-feeds-itself.md)
 - [Replicas that restart together can take over 2 s to serve, and voters in line are lost](slow-restart-loses-voters.md)
 - [Shares were put off in a rush that was no overload](shares-put-off-without-an-overload.md)
@@ -29,6 +30,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Faults across a close lose voters, or leave no warning](faults-across-a-close.md)
 - [A voter whose ticket is slow to come can be lost with its gateway](slow-ticket.md)
 - [A replica that restarts while another is down may wait for it](restart-while-another-is-down.md)
+- [A dead gateway keeps the ledger closed for a minute beside an empty disk](dead-gateway-keeps-the-ledger-closed.md)
 - [A liar and a replica that is down keep a restarted gateway from learning the time](liar-hides-the-time.md)
 - [A lone replica that outlives every gateway and member blames nobody](lone-replica-outlives-everybody.md)
 - [The ledger's own delay can excuse members who really were absent](dead-committee-is-excused.md)

@@ -42,3 +42,10 @@ The last is [an older bug](waits-at-gateways-and-boxes.md): their backlog held t
 **Cost.** These voters are still lost. A gateway that is starved for a second at a close is named, which also covers [those that knocks named](lost-packets-name-sound-gateways.md) on starved cores. Off Linux the accept queue is not seen, but for the knocks that wait in it.
 
 **Test.** `TestAResultWarnsIfCallersWaitedToBeRead`, `TestAPollThatFailsForTooFewBallotsSaysThatVotersWereShutOut`, and those in `internal/net/limit/delay_test.go`.
+
+## Still open
+
+The voters are lost, and some were [owed a receipt](../../docs/promises.md#receipts). In `small-opening` that was three of 91 in one run, and one of 69 in [a later one](../outside-check-11.md), where the earliest had begun 25 s before their close. Every result that lost a voter warned.
+Why those few, who had sent a ballot in time, got no ticket was not traced. The lab's own cores were full for 2 to 3 s of both runs.
+
+`TestBugAnOpeningRushLosesOtherPollsVoters` plays it, with `HEAVY=1`. It fails only for an owed ballot, so it may need several runs.

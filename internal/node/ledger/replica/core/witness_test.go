@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/cosign"
 )
 
@@ -194,6 +195,21 @@ func TestTheGateWaitsOnlySoLongForASilentGateway(t *testing.T) {
 			w.after(300*time.Millisecond, func() { w.gateway.silent = false })
 			opensAfter(w, 300*time.Millisecond)
 		})
+	})
+}
+
+// Every replica runs and Q have sound disks, which docs/promises.md calls a quorum.
+func TestBugADeadGatewayKeepsTheLedgerClosedBesideAnEmptyDisk(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	playSizes(t, witnessedSizes[1:], func(w *world) {
+		w.putBack(0)
+		w.machines[a].swapDisk(blankDisk)
+		w.gateway.silent = true
+		w.bootAll()
+		w.run(5 * time.Second)
+		w.requireOpen(true)
 	})
 }
 
