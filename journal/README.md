@@ -150,6 +150,7 @@ before this repository and is not in it.
 | [outside-check-8](outside-check-8.md) | the eighth: version 3 alone, the upgrade from 2.1, and a reset with loss |
 | [outside-check-9](outside-check-9.md) | the ninth: handovers, meetings and dropped history |
 | [outside-check-10](outside-check-10.md) | the tenth: version 3.1, with its trials and small workloads |
+| [outside-check-11](outside-check-11.md) | the eleventh: version 4, with total outages, handovers and the upgrade from 3.1 |
 | [final-checks-3-1](final-checks-3-1.md) | every check of version 3.1's last build, and each alarm |
 | [last-checks-of-version-3](last-checks-of-version-3.md) | every workload and trial, the soak, 200,000 more schedules, and the tenth outside check |
 | [outside-check-allowances](outside-check-allowances.md) | all that the outside check allows, and what each of its runs does |
