@@ -3,7 +3,7 @@
 It was made by somebody who wrote none of version 4, with a load and a checker that share no logic with the lab's or `blackbox`'s.
 **No tally was wrong, and nothing that was confirmed was lost.** No log forked, no fee moved twice, and no read was stale. One miss is new: [a dead gateway can keep the ledger closed for a minute](bugs/dead-gateway-keeps-the-ledger-closed.md).
 
-Every run had four cores, which it shared with other runs, on a machine whose load was 100 to 250. So these runs say little about time. No checker gained an allowance.
+Every run had four cores, which it shared with other runs, on a machine whose load was 40 to 250. So these runs say little about time. No checker gained an allowance.
 
 ## What is promised, and whether it is weaker
 
@@ -22,7 +22,7 @@ The brief promises one final state, the exact sum of the acknowledged ballots, s
 Voters use the Go client and `vote`. They change their votes, race revocations and send twice. Closes move, and money is paid meanwhile. Each run ends by killing every replica, wiping as many disks as the promises allow, and reading and auditing again.
 In an upgrade, 3.1 founds the network, its nodes are restarted on version 4 one at a time amid the other faults, and about half of the commands stay on 3.1. A total outage takes all, one or none of the gateways too, and may leave empty or old disks.
 
-Runs are at the `toy` profile and 3 of 4, unless they say otherwise. The first seven are of b6f0a112, and the next three of 1fb6a762.
+Runs are at the `toy` profile and 3 of 4, unless they say otherwise. The first seven are of b6f0a112, the next three of 1fb6a762, and the last two of 3d39f0d0.
 
 | Run | Polls | Ballots | Faults | Alarms |
 |---|--:|--:|--:|---|
@@ -36,6 +36,8 @@ Runs are at the `toy` profile and 3 of 4, unless they say otherwise. The first s
 | 3 handovers, with outages | 73 | 1,677 | 147 | An outage lasted from a close to its last moment, and lost one voter |
 | An upgrade of the replicas first, against the runbook, with 2 handovers and outages | 24 | 645 | 73 | **Closed for 137 s**, for gateways of 3.1. Seven polls failed, with 40 voters lost. See below |
 | An upgrade with 3 handovers and outages; `standard`, and default settings | 22 | 422 | 136 | A replica that got SIGTERM within milliseconds of its start died of it, and did not exit with 0 |
+| An upgrade with 2 handovers and outages | 43 | 850 | 126 | Eight voters were lost, and not owed, with no gateway at the close |
+| 2 handovers, with outages | 44 | 1,167 | 72 | An outage lasted from a close to its last moment, and lost six voters |
 
 The plan with the dead gateway was also played on 3.1, with 31 polls. It lost no owed ballot, and failed no poll for the outage. Two of its results named a sound gateway.
 
@@ -66,6 +68,7 @@ Its checker caught all 126 planted lies, both times.
 | `--harsh` 731000001 and 733000001 | 7,000 | 2 | 0 |
 | `--long-windows` 732000001 | 1,000 | 0 | 0 |
 | `--harsh --long-windows` 734000001 | 3,000 | 0 | 0 |
+| `--harsh` 735000001, on 3d39f0d0 | 2,000 | 0 | 0 |
 
 Both fail in just the same way on 3.1. In 731000774 a lying gateway holds a seal. In 733000088 a failure is seen 0.2 s late, beside a liar and a gateway that is cut off.
 
