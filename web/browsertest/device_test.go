@@ -35,6 +35,7 @@ func TestOddDevicesAndOneLiar(t *testing.T) {
 			page := meddledBooth(t, b, own, pass, func(gateway, call string, w http.ResponseWriter) bool {
 				return call == "cast" && !isMended.Load() && sayRefusal(w, reasons[gateway])
 			})
+			page.await("[name=q0]", "") // so that leaving it notes a doubt, which the device then cannot clear
 			page.reopen(script, own+"/vote#"+pass.Text())
 			page.answer()
 			fingerprint := page.encrypt()

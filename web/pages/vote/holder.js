@@ -41,7 +41,8 @@ export class Holder {
     if (opened) this.#seen.open(name);
     this.#name = name || this.#seen.read().name;
     setBanner((/** @type {boolean} */ isBrief) => this.#banner(isBrief));
-    if (cameBack || this.#seen.read().isInDoubt) this.ask();
+    // Opening a link ends a doubt, even if the storage is too full to note that.
+    if (cameBack || (!opened && this.#seen.read().isInDoubt)) this.ask();
   }
 
   /** A page cannot know of links that were opened at another gateway's site, so anybody may give a name. @param {boolean} isBrief */
