@@ -891,3 +891,13 @@ It now plays the 50 seeds of `-short`, with the same first seeds and floors. Ano
 | `.ci/run` in lanes | Every command is still run, and any lane's failure fails the run. The race detector skips open bugs' tests, whose races passed for their failures. The lab has six cores and not all, so its excuse of busy cores is nearer |
 
 Many mended bugs' tests lost `Bug` from their names and nothing else, so a name such as `TestOneFlippedBitLowersTheFloor` says what must *not* happen.
+
+## Four tests that the first runs of version 4's CI failed
+
+None of these changes has had a second reader.
+
+- `TestMutants` looked for a line of `troubles.go` that a new function had repeated. Its pattern is longer, and names the same line as before.
+- `TestOddDevicesAndOneLiar` failed once, for a fault of the page. Leaving a page notes a doubt about who is voting, and a device with full storage could not clear that, so it asked though the link had just been opened.
+  That showed only if the first page had started before it was left. The test now waits for it, and the page takes an opened link as the answer.
+- `TestRolledBackLedgerGetsNoSecondDecryption` rolls the gateway back too, since as a witness it kept the ledger shut. Its assertions are unchanged.
+- `TestABackendInJavaScript` gives consent to its unequal weights, and first checks that they are refused without. Its two checks of newcomers needed a poll with no consent, and the rolls' tests have those.

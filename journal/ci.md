@@ -208,3 +208,23 @@ Two tests of `casting` had failed once in 12 runs and once in 300. To find other
 The worst times look like ceilings, and not like tails: the first test's was the same after 3 runs as after 236.
 
 This says nothing of a check with no number in it, such as who is named. The two tests of random faults at a close ran 70 times each, and `TestSomeFaultsAcrossAClose` 7 times. Most others ran a dozen times or fewer.
+
+## Lanes
+
+At version 3.1 `.ci/run` took 2,254 s on 32 cores, because its steps waited for each other. With every package side by side on a busy machine, the plain tests used 108 core-minutes
+and the race step 86. So the cores were mostly idle.
+
+It now runs three lanes at once: `make test`, the race detector, and the demo with the linters and the other systems' builds. The lab's package has six cores of its own, and all else shares the rest.
+The longest packages start first. Under 16 cores the lanes take turns.
+
+| Option | Verdict |
+|---|---|
+| Fixed cores for every lane | Rejected by reasoning: a lane that ends early would leave its cores idle. Only the lab plays against the clock |
+| No tests of processes under the detector | Not done. Many run the client or the organiser in their own process, so the check would be weaker |
+| Test data in memory | Not done. Some tests need a real file system, and would skip or pass unseen |
+| A mark for open bugs that show only sometimes | Rejected: it would excuse any test. Each gets five tries to fail |
+
+Open bugs' tests are left out of the race step, where a race would have passed for the failure that they expect. The lab's checker excuses a warning when its cores were 90% busy, which is easier to meet on six.
+
+The first two runs shared the machine with other work, at a load of 100 to 170. They took 1,266 and 1,210 s, and both failed, on tests that the day's changes had broken or shown wrong.
+In the second, the rules' package started last and took 442 s under the detector, so it now starts fourth.
