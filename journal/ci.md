@@ -228,3 +228,5 @@ Open bugs' tests are left out of the race step, where a race would have passed f
 
 The first two runs shared the machine with other work, at a load of 100 to 170. They took 1,266 and 1,210 s, and both failed, on tests that the day's changes had broken or shown wrong.
 In the second, the rules' package started last and took 442 s under the detector, so it now starts fourth.
+
+The third had the machine to itself, and took 795 s. It failed on [a race in the product](bugs/rehearsal-in-one-batch.md).

@@ -16,3 +16,6 @@ Savepoints are 64 MiB of log apart, or four times the state's size. At the secon
 **Cost.** Room on the disk for what the log writes, until the check is over.
 
 **Test.** `TestABlankReplicaRehearsesALongLogInSmallBatches`.
+
+**A bug in that fix.** In one run of CI a replica stopped with a disk failure, since `db.scratch` was gone. Creating a manifest syncs its folder in the background, and only the manifest's `Sync` waited for that.
+We infer that the copy's manifest gets no such call, so its folder could be deleted first. Closing a manifest now waits too: `TestAClosedManifestLeavesItsFolderFreeToDelete`.

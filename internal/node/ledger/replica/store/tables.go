@@ -65,6 +65,12 @@ func (f manifestFile) Sync() error {
 	return f.File.Sync()
 }
 
+// Close waits too, since a checkpoint's manifest gets no Sync, and its folder may be deleted next.
+func (f manifestFile) Close() error {
+	f.listing.Wait()
+	return f.File.Close()
+}
+
 func (f manifestFile) Write(p []byte) (int, error) {
 	f.syncer.unsynced.Lock()
 	defer f.syncer.unsynced.Unlock()
