@@ -892,7 +892,7 @@ It now plays the 50 seeds of `-short`, with the same first seeds and floors. Ano
 
 Many mended bugs' tests lost `Bug` from their names and nothing else, so a name such as `TestOneFlippedBitLowersTheFloor` says what must *not* happen.
 
-## Four tests that the first runs of version 4's CI failed
+## Five tests that the first runs of version 4's CI failed
 
 None of these changes has had a second reader.
 
@@ -901,3 +901,5 @@ None of these changes has had a second reader.
   That showed only if the first page had started before it was left. The test now waits for it, and the page takes an opened link as the answer.
 - `TestRolledBackLedgerGetsNoSecondDecryption` rolls the gateway back too, since as a witness it kept the ledger shut. Its assertions are unchanged.
 - `TestABackendInJavaScript` gives consent to its unequal weights, and first checks that they are refused without. Its two checks of newcomers needed a poll with no consent, and the rolls' tests have those.
+- `TestConsole` once saved no file. It clicked the link of the tab that was already shown, and then a button of the old page while the new one was being drawn. We infer that the redrawing took the click; that was not reproduced.
+  It now waits for the new page's button. Its assertions and limits are unchanged.

@@ -230,3 +230,4 @@ The first two runs shared the machine with other work, at a load of 100 to 170. 
 In the second, the rules' package started last and took 442 s under the detector, so it now starts fourth.
 
 The third had the machine to itself, and took 795 s. It failed on [a race in the product](bugs/rehearsal-in-one-batch.md).
+The fourth took 676 s, and failed on [a race in `TestConsole`](changed-tests.md#five-tests-that-the-first-runs-of-version-4s-ci-failed).
