@@ -283,3 +283,26 @@ func TestADraftThatChangedSinceItsReviewIsNotLaunched(t *testing.T) {
 	stale.await("#outcome", "Nothing was launched")
 	o.launchAsItIs()
 }
+
+func TestAResultIsShownWhateverDrawsThePageAgain(t *testing.T) {
+	o := newSmallOffice(t, devnet.Config{})
+	o.launchAsItIs()
+	for _, link := range o.savedLinks() {
+		must(t, o.castIn(1, link, 0))
+	}
+	o.click("#tab-turnout")
+	o.await("#turnout", "5 of 5")
+	o.click("#close-early")
+	o.await("#confirm", "")
+
+	// The page no longer refreshes itself, so only the test has it drawn again.
+	evaluate[bool](o.tab, `!!Object.defineProperty(document, "hidden", { value: true })`)
+	o.click("#confirm")
+	if !eventually(func() bool {
+		return evaluate[bool](o.tab, `!!document.querySelector("#tab-result") ||
+			!(document.querySelector("dialog[open], main[aria-busy]") || dispatchEvent(new Event("hashchange")))`)
+	}) {
+		t.Fatalf("no result came; the page says: %s", o.text("body"))
+	}
+	o.await("#answers", "5 votes")
+}

@@ -52,6 +52,12 @@ export async function pollPage(home, id, wanted, detail) {
   const path = `polls/${id}`;
   const poll = await get(path);
   const tabs = tabsOf(poll);
+  // Whatever has the page drawn again, a result that has come since the last drawing is shown.
+  const shown = document.querySelector(".top[data-stage]")?.dataset;
+  if (poll.stage === "complete" && shown?.poll === id && shown.stage !== "complete" && location.hash.startsWith(`#/poll/${id}/`)) {
+    wanted = "result";
+    history.replaceState(null, "", `#/poll/${id}`);
+  }
   const current = tabs.find(([address]) => address === wanted) ?? tabs[poll.stage === "open" && (poll.inviting || home.polls.some((other) => !other.is_roll && other.roll && other.roll === poll.roll)) ? 1 : 0];
 
   // The tabs share one request for the poll's latest state.
@@ -59,14 +65,11 @@ export async function pollPage(home, id, wanted, detail) {
   const latest = () => (asking ??= get(path).finally(() => (asking = undefined)));
   const state = live(async () => {
     const now = current?.[0] === "meeting" ? (await readMeeting(id)).roll : await latest(); // a chair does not wait while the mail is counted
-    if (now.stage !== poll.stage && state.isConnected) {
-      if (now.stage === "complete") history.replaceState(null, "", `#/poll/${id}`);
-      reload();
-    }
+    if (now.stage !== poll.stage && state.isConnected) reload();
     return stateOf(now);
   });
   return [
-    h("div.top", h("div.heading", h("h1", titleOf(poll))), actions(poll, path, latest)),
+    h("div.top", { "data-poll": id, "data-stage": poll.stage }, h("div.heading", h("h1", titleOf(poll))), actions(poll, path, latest)),
     state,
     current && h("nav.tabs", { "aria-label": "This poll" },
       tabs.map(([address, name]) => h("a", { id: `tab-${address}`, href: `#/poll/${id}/${address}`, "aria-current": address === current[0] && "page" }, name))),
