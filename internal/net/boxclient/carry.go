@@ -1,0 +1,204 @@
+package boxclient
+
+// A member sends its piece to one box, its carrier, and to the next as well if that shows no progress.
+
+import (
+	"cmp"
+	"context"
+	"net/http/httptrace"
+	"net/textproto"
+	"sync"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+const (
+	// carrierSilence, and two round trips, is how long a carrier may at first show no progress.
+	carrierSilence = 150 * time.Millisecond
+	// unknownRoundTrip stands in until one has been timed.
+	unknownRoundTrip = 80 * time.Millisecond
+	// uploadSilence is for a carrier that has begun to read. On a thin link its reports are far apart, and a second copy would slow the first.
+	uploadSilence = 2 * time.Second
+	// longestTrust is how long after its last new step a carrier is counted on for saying that step again.
+	longestTrust = 3 * time.Second
+	// In a rush a box that is well may be slow even to say so, and each copy adds to the load.
+	rushStretch = 4
+)
+
+// NextSign is how soon a carrier must speak again, once it has had a piece for so long. A long wait so costs few messages.
+func NextSign(had time.Duration) time.Duration { return carrierSilence*2/3 + had/2 }
+
+// A Delivery is one dealing or share on its way to a carrier.
+type Delivery struct {
+	Job uint64
+	// Write is nil in a replica's call to have the shard show that it serves.
+	Write      *api.SignedWrite
+	Attachment []byte
+	// First is the keeper to ask first. With 0 it is the one that all of the job's members prefer.
+	First uint32
+	// Heard, if set, is given every message of every carrier. It may be called concurrently, and just after Carry has returned.
+	Heard func(keeper uint32, response *api.CarryResponse)
+}
+
+// Carry returns nil once a carrier says that the ledger has taken the piece. It returns a lasting refusal once most
+// boxes have given one, and otherwise goes on until ctx ends. Neither answer proves anything: only the log does.
+// End ctx as soon as that shows the stage to be over, which spares the next box a copy.
+func (s *Shard) Carry(ctx context.Context, d Delivery) error {
+	c := &carrying{Delivery: d, shard: s, until: make([]time.Time, len(s.boxes))}
+	first, refusals := d.Job, 0
+	if d.First > 0 {
+		first = uint64(d.First - 1)
+	}
+	var refusal, failure error
+	err := hedge.Run(ctx, hedge.Call[struct{}]{
+		Peers: s.Health.From(first), Health: s.Health, Patience: s.carrierPatience(), Vouched: c.vouched,
+		Ask: func(ctx context.Context, peer int) (struct{}, error) { return struct{}{}, c.ask(ctx, peer) },
+		Weigh: func(peer int, _ struct{}, err error) hedge.Verdict {
+			switch {
+			case err == nil:
+				return hedge.Done
+			case mayPass(err):
+				failure = err
+				return hedge.Retry
+			}
+			refusal = err
+			refusals++
+			return hedge.Drop
+		},
+		GiveUp: func() bool { return 2*refusals > len(s.boxes) },
+	})
+	switch {
+	case err == nil:
+		return nil
+	case 2*refusals > len(s.boxes):
+		return refusal
+	}
+	return api.Refuse(api.Reason_REASON_UNAVAILABLE, "no ballot box has carried this to the ledger: %v", cmp.Or(failure, refusal, err))
+}
+
+// mayPass includes the refusals of a box that has yet to read of the job's stage.
+func mayPass(err error) bool {
+	reason := api.ReasonOf(err)
+	return reason.Retryable() || reason == api.Reason_REASON_TOO_EARLY
+}
+
+// Connect opens a connection to the box that a job's work will go to, and times a round trip. It learns of a dead box meanwhile.
+func (s *Shard) Connect(ctx context.Context, job uint64) error {
+	return hedge.Run(ctx, hedge.Call[*api.GetBoxStatusResponse]{
+		Peers: s.Health.From(job), Health: s.Health, Patience: uploadSilence,
+		Ask: func(ctx context.Context, peer int) (*api.GetBoxStatusResponse, error) {
+			var sent time.Time
+			status, err := s.Status(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { sent = time.Now() }}), uint32(peer+1))
+			if err == nil {
+				s.noteRoundTrip(time.Since(sent))
+			}
+			return status, err
+		},
+		Weigh: func(peer int, _ *api.GetBoxStatusResponse, err error) hedge.Verdict {
+			if err != nil {
+				s.Health.Shun(peer)
+				return hedge.Drop
+			}
+			return hedge.Done
+		},
+	})
+}
+
+// noteRoundTrip believes a short time at once, and a long one slowly, since the box may only have been busy.
+func (s *Shard) noteRoundTrip(took time.Duration) {
+	if known := time.Duration(s.roundTrip.Load()); 0 < known && known < took {
+		took = known + (min(took, time.Second)-known)/4
+	}
+	s.roundTrip.Store(int64(max(min(took, time.Second), 1)))
+}
+
+func (s *Shard) carrierPatience() time.Duration {
+	silence := carrierSilence
+	if s.Health.Rush.Load() {
+		silence *= rushStretch
+	}
+	return silence + 2*cmp.Or(time.Duration(s.roundTrip.Load()), unknownRoundTrip)
+}
+
+// carrying is a delivery under way.
+type carrying struct {
+	Delivery
+	shard *Shard
+
+	mu sync.Mutex
+	// until is how long each box is counted on for the progress that it has shown.
+	until []time.Time
+}
+
+// vouched never looks further ahead than one patience, so that the race sees it when an upload's long allowance ends early.
+func (c *carrying) vouched(peer int) time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if soon := time.Now().Add(c.shard.carrierPatience()); soon.Before(c.until[peer]) {
+		return soon
+	}
+	return c.until[peer]
+}
+
+func (c *carrying) countOn(peer int, d time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.until[peer] = time.Now().Add(d)
+}
+
+// ask sends the piece to one box, and follows it to the end.
+func (c *carrying) ask(ctx context.Context, peer int) error {
+	err := c.follow(ctx, peer)
+	if api.ReasonOf(err) == api.Reason_REASON_TOO_LATE {
+		// That is how spare work ends, and the log is about to say the same.
+		c.countOn(peer, uploadSilence)
+		sleep.For(ctx, c.shard.carrierPatience())
+	}
+	c.countOn(peer, 0)
+	return err
+}
+
+func (c *carrying) follow(ctx context.Context, peer int) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	patience, began := c.shard.carrierPatience(), time.Now()
+	uploading := func() { c.countOn(peer, uploadSilence) }
+	ctx = httptrace.WithClientTrace(hedge.OnMove(ctx, uploading), &httptrace.ClientTrace{
+		GotConn:        func(httptrace.GotConnInfo) { c.countOn(peer, patience) },
+		Got1xxResponse: firstOnly(uploading),
+	})
+	stream, err := c.shard.boxes[peer].work.Carry(ctx, &api.CarryRequest{Shard: c.shard.number, Write: c.Write, Attachment: c.Attachment})
+	if err != nil {
+		return rpc.Refusal(err)
+	}
+	defer stream.Close()
+	reached, reachedAt := api.CarryResponse_STEP_UNSPECIFIED, began
+	for stream.Receive() {
+		said := stream.Msg()
+		c.shard.Health.Heard(peer)
+		if reached < said.Step && said.Step <= api.CarryResponse_STEP_TAKEN {
+			reached, reachedAt = said.Step, time.Now()
+		}
+		c.countOn(peer, min(patience+time.Since(began), longestTrust-time.Since(reachedAt)))
+		if c.Heard != nil {
+			c.Heard(uint32(peer+1), said)
+		}
+		if said.Step == api.CarryResponse_STEP_TAKEN {
+			return nil
+		}
+	}
+	return cmp.Or[error](rpc.Refusal(stream.Err()), api.Refuse(api.Reason_REASON_UNAVAILABLE, "keeper %d's box dropped the work", peer+1))
+}
+
+// firstOnly hears a carrier say that it is ready to read. Later reports count only if they bring news.
+func firstOnly(heard func()) func(int, textproto.MIMEHeader) error {
+	once := sync.OnceFunc(heard)
+	return func(int, textproto.MIMEHeader) error {
+		once()
+		return nil
+	}
+}
