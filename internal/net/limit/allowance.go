@@ -151,6 +151,10 @@ func Decoded(next http.Handler) func(http.ResponseWriter, *http.Request, []byte)
 			next.ServeHTTP(w, rpc.Give(r, body, t.grow))
 			return
 		}
+		if rpc.IsPlainStream(r, body) {
+			next.ServeHTTP(w, rpc.GiveStream(r, body, t.grow))
+			return
+		}
 		inStrings := 0
 		if strings.HasPrefix(r.Header.Get("Content-Type"), "application/json") {
 			inStrings = len(body) - wire.JSONStructure(body)

@@ -1,7 +1,9 @@
 package rpc
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"io"
 	"net/http"
 	"slices"
@@ -39,6 +41,22 @@ func Give(r *http.Request, data []byte, charge func(bytes int) error) *http.Requ
 	// Connect decodes an empty message, which fillFromBody completes.
 	r = r.WithContext(context.WithValue(r.Context(), bodyKey{}, given{data: data, charge: charge}))
 	r.Body = http.NoBody
+	return r
+}
+
+// envelopeSize is that of the flags and the length before each message of a stream.
+const envelopeSize = 5
+
+// IsPlainStream is [IsPlain] for the whole body of a call that has one request and a stream of answers.
+func IsPlainStream(r *http.Request, body []byte) bool {
+	return r.Method == http.MethodPost && r.Header.Get("Content-Type") == "application/connect+proto" &&
+		len(body) >= envelopeSize && body[0] == 0 && int64(binary.BigEndian.Uint32(body[1:])) == int64(len(body)-envelopeSize)
+}
+
+// GiveStream is [Give] for such a call.
+func GiveStream(r *http.Request, body []byte, charge func(bytes int) error) *http.Request {
+	r = Give(r, body[envelopeSize:], charge)
+	r.Body = io.NopCloser(bytes.NewReader(make([]byte, envelopeSize)))
 	return r
 }
 

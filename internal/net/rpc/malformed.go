@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
 )
@@ -39,12 +40,19 @@ func GiveQuery(r *http.Request) (_ *http.Request, err error) {
 }
 
 // A namingConn is a handler's stream.
-type namingConn struct{ connect.StreamingHandlerConn }
+type namingConn struct {
+	connect.StreamingHandlerConn
+	// ctx may have the body, from [GiveStream].
+	ctx context.Context
+}
 
 func (c namingConn) Receive(message any) error {
 	err := c.StreamingHandlerConn.Receive(message)
 	if connect.CodeOf(err) == connect.CodeInvalidArgument {
 		return undecodable(err)
+	}
+	if body, ok := c.ctx.Value(bodyKey{}).(given); ok && err == nil {
+		return body.decode(message.(proto.Message))
 	}
 	return err
 }

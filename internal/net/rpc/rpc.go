@@ -188,7 +188,7 @@ func (translate translator) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc 
 
 func (translate translator) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
-		return translate(next(ctx, namingConn{conn}))
+		return translate(next(ctx, namingConn{conn, ctx}))
 	}
 }
 

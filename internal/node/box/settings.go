@@ -63,6 +63,9 @@ func (s *settings) take(settings evidence.Settings) {
 
 func (s *settings) list(number uint64, settings genesis.Settings) {
 	next := &listing{number: number, roles: map[string]role{}}
+	for _, key := range s.roster.BoxKeys(genesis.Shard{}) { // which are the replicas' own
+		next.roles[string(key)] = replica
+	}
 	for number, shard := range settings.AllShards() {
 		keys := s.roster.BoxKeys(shard)
 		if at := slices.IndexFunc(keys, func(key []byte) bool { return bytes.Equal(key, s.self) }); at >= 0 {
