@@ -2,6 +2,7 @@ package boxclient
 
 import (
 	"context"
+	"crypto/sha256"
 	"net/http/httptrace"
 	"slices"
 	"sync"
@@ -150,15 +151,24 @@ func (f *fetch) call(ctx context.Context, b *box, c *claim) (*api.FetchResponse,
 	return response, nil
 }
 
-// take keeps a ballot, if it is its row's.
-func (f *fetch) take(place int, data []byte) bool {
+// isOf reports whether some bytes are a row's ballot, or its piece, which has no bare form.
+func (f *fetch) isOf(asked *api.Row, data []byte) bool {
+	if intake.IsPiece(asked.Serial) {
+		return sha256.Sum256(data) == [sha256.Size]byte(asked.Digest)
+	}
 	rowOf := ballot.RowOf
 	if f.bare {
 		rowOf = ballot.RowOfBare
 	}
-	asked := proto.CloneOf(f.rows[place])
+	asked = proto.CloneOf(asked)
 	asked.ProtoReflect().SetUnknown(nil) // or whoever asks could have sound boxes shunned
-	if row, err := rowOf(data); err != nil || !proto.Equal(records.Row(row), asked) {
+	row, err := rowOf(data)
+	return err == nil && proto.Equal(records.Row(row), asked)
+}
+
+// take keeps a ballot, if it is its row's.
+func (f *fetch) take(place int, data []byte) bool {
+	if !f.isOf(f.rows[place], data) {
 		return false
 	}
 	f.mu.Lock()

@@ -62,3 +62,12 @@ func (s Scope) WorkKept(hash []byte) []byte {
 func RowOfPiece(piece *api.Worked_Piece) *api.Row {
 	return &api.Row{Job: piece.GetJob(), Serial: firstPieceSerial + uint32(piece.GetKind())*pieceSerials + piece.GetMember(), Digest: piece.GetHash()}
 }
+
+// IsPiece reports whether a row with this voter number names a piece, and no ballot.
+func IsPiece(serial uint32) bool { return serial >= firstPieceSerial }
+
+// PieceOfRow undoes [RowOfPiece]. A row does not say whether its piece is lasting.
+func PieceOfRow(row *api.Row) *api.Worked_Piece {
+	number := row.Serial - firstPieceSerial
+	return &api.Worked_Piece{Job: row.Job, Kind: api.Worked_Kind(number / pieceSerials), Member: number % pieceSerials, Hash: row.Digest}
+}

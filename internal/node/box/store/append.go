@@ -2,6 +2,7 @@ package store
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -100,6 +101,11 @@ func (s *Store) newAppender() *appender {
 	a := &appender{s: s, requests: make(chan request)}
 	s.appenders.Go(a.run)
 	return a
+}
+
+func (a *appender) stalled() time.Duration {
+	now := time.Now()
+	return now.Sub(*cmp.Or(a.busySince.Load(), &now))
 }
 
 func (a *appender) append(ctx context.Context, records []record) error {

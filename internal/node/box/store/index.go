@@ -17,6 +17,7 @@ const (
 	tablePlaces   = 'l' // segment, offset → key, for each record that is needed
 	tableExpiries = 'x' // expiry, key, for each ballot that is not taken
 	tableBare     = 'b' // key → holders, for each ciphertext that an open poll lacks
+	tableDealings = 'g' // key → holders, for each dealing that an open poll lacks
 	tableWhole    = 'w' // key → holders, for each ballot that was signed for, and is lacking
 	tableRows     = 'r' // job, place → key: an open poll's rows in the log's order
 	tablePolls    = 'p' // job → Poll
@@ -24,7 +25,7 @@ const (
 	tableSegments = 's' // number → segmentSizes
 	tableUnread   = 'u' // number → the offset from which a segment could not be parsed
 	tableAmended  = 'a' // leaf → the text of the settings that it put in force
-	tablePosition = 'h' // → Position
+	tablePosition = 'h' // → Position, and how many leaves' work was passed over
 	tableToppedUp = 'q' // → the time of the era in which earlier ballots were last topped up to Q holders
 )
 
@@ -68,7 +69,7 @@ func (s *Store) openIndex() (err error) {
 // load takes time with the open polls, the segments, and the ballots that are lacking or not taken; not with the rest.
 func (s *Store) load() (err error) {
 	for _, value := range s.scan(numbered(tablePosition), nil) {
-		err = errors.Join(err, decode(value, &s.position))
+		err = errors.Join(err, s.loadPosition(value))
 	}
 	for k, value := range s.scan(numbered(tableSegments), nil) {
 		s.segments[numberAt(k, 0)] = new(segment)
@@ -80,9 +81,9 @@ func (s *Store) load() (err error) {
 		s.polls[numberAt(k, 0)] = poll
 		s.countGateways(poll, +1)
 	}
-	for _, table := range []byte{tableExpiries, tableBare, tableWhole} {
+	for _, table := range []byte{tableExpiries, tableBare, tableDealings, tableWhole} {
 		for k := range s.scan(numbered(table), nil) {
-			if e := s.entry(s.db, keyIn(k)); table != tableWhole || !e.wantsBare() { // or it is counted already
+			if e := s.entry(s.db, keyIn(k)); table != tableWhole || !e.wantsForPoll(keyIn(k)) { // or it is counted already
 				s.count(keyIn(k), e, +1)
 			}
 		}

@@ -18,6 +18,19 @@ type Position struct {
 	TimeMs int64
 }
 
+func (c *change) savePosition() {
+	c.set(numbered(tablePosition), binary.BigEndian.AppendUint64(encode(c.s.position), uint64(c.s.passedOver)))
+}
+
+// loadPosition knows version 3.1, which passed over all work, by the number that it did not write.
+func (s *state) loadPosition(value []byte) error {
+	size, err := binary.Decode(value, binary.BigEndian, &s.position)
+	if s.passedOver = s.position.N; err != nil || size == len(value) {
+		return err
+	}
+	return decode(value[size:], &s.passedOver)
+}
+
 // A Stage is how far an open poll has come, as a box sees it.
 type Stage uint8
 
@@ -65,7 +78,7 @@ func (s *Store) Advance(to tlog.Tree, tell func(News)) (polls []uint64, err erro
 		news := News{c, map[uint64]bool{}}
 		tell(news)
 		s.position.Tree = to
-		c.set(numbered(tablePosition), encode(s.position))
+		c.savePosition()
 		for job := range news.touched {
 			poll, open := s.polls[job]
 			c.list(numbered(tablePolls, job), append(encode(poll.pollProgress), poll.gateways...), open)
@@ -102,12 +115,17 @@ func (n News) Take(leaf uint64, holders uint32, rows []*api.Row) {
 		n.c.set(numbered(tableRows, row.Job, poll.Rows), k[:])
 		poll.Rows++
 		n.put(row.Job, poll)
-		n.c.edit(k, func(e *entry) {
-			e.Taken, e.Open, e.Leaf, e.Holders = true, true, leaf, uint8(holders)
-			e.Owed = holders>>(n.c.s.cfg.Stamp.Keeper-1)&1 == 1
-		})
+		n.c.take(k, leaf, holders, true)
 	}
 }
+
+func (c *change) take(k key, leaf uint64, holders uint32, open bool) {
+	c.edit(k, func(e *entry) {
+		e.Taken, e.Open, e.Leaf, e.Holders, e.Owed = true, open, leaf, uint8(holders), c.s.isAmong(holders)
+	})
+}
+
+func (s *Store) isAmong(holders uint32) bool { return holders>>(s.cfg.Stamp.Keeper-1)&1 == 1 }
 
 // Reach notes a poll's stage. Like End, it passes over those of other shards.
 func (n News) Reach(job uint64, stage Stage) {

@@ -54,9 +54,12 @@ func parseRecord(data []byte) (_ foundRecord, ok bool) {
 	return foundRecord{header: h, data: data[:h.size()], damage: h.check(data[headerSize:h.size()])}, true
 }
 
-// salvageRecord looks for a ballot where a header would end. Its expiry is lost, which does no harm: the
+// salvageRecord looks for a ballot or a piece where a header would end. Its expiry is lost, which does no harm: the
 // store is marked, and so deletes what is not taken, only once every expiry from before its opening has passed.
 func salvageRecord(data []byte) (_ foundRecord, ok bool) {
+	if b, ok := leadingPiece(data[headerSize:]); ok {
+		return salvaged(b, data), true
+	}
 	stub, size := ballot.LeadingBare(data[headerSize:])
 	if size == 0 {
 		return foundRecord{}, false
@@ -70,8 +73,12 @@ func salvageRecord(data []byte) (_ foundRecord, ok bool) {
 	} else if proof := beforeHeader(rest); stub.HasProof(proof) {
 		b.Proof = proof
 	}
+	return salvaged(b, data), true
+}
+
+func salvaged(b Ballot, data []byte) foundRecord {
 	h := newRecord(b, promise{}).header
-	return foundRecord{header: h, data: data[:h.size()], salvaged: true}, true
+	return foundRecord{header: h, data: data[:h.size()], salvaged: true}
 }
 
 // beforeHeader returns what comes before the first sound header, or all if there is none.

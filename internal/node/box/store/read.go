@@ -142,7 +142,7 @@ func (s *Store) Damages() uint64 { return s.damages.Load() }
 // Standing says whether the log has taken a ballot that is still kept, and whether the store should have more of it than it does.
 func (s *Store) Standing(row *api.Row) (taken, wanted bool) {
 	e := s.entry(s.db, keyOf(row))
-	return e.Taken, e.wantsBare() || e.wantsWhole()
+	return e.Taken, e.wants(keyOf(row))
 }
 
 // A Want is a ballot that the store should have, and lacks. Holders is as in [api.Bundled].
@@ -153,7 +153,7 @@ type Want struct {
 
 // A Need is a kind of want.
 type Need struct {
-	// Whole is for the ballots that the box signed for. Otherwise it is for the ciphertexts of open polls.
+	// Whole is for the ballots and pieces that the box signed for. Otherwise it is for the ciphertexts of open polls.
 	Whole bool
 	// Job, if set, leaves out other polls.
 	Job uint64

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // A key is a ballot's encoded row. So one poll's keys are together.
@@ -17,6 +18,8 @@ func keyOf(row *api.Row) (k key) {
 }
 
 func (k key) job() uint64 { return binary.BigEndian.Uint64(k[:]) }
+
+func (k key) isPiece() bool { return intake.IsPiece(binary.BigEndian.Uint32(k[8:])) }
 
 func (k key) row() *api.Row {
 	order := binary.BigEndian
@@ -70,8 +73,8 @@ type contents struct {
 	BareCRC, ProofCRC   uint32
 }
 
-// maxRecord is far beyond any ballot. It bounds what a header can have recovery set aside.
-const maxRecord = 8 << 20
+// maxRecord has room for any piece. It bounds what a header can have recovery set aside.
+const maxRecord = records.MaxMessage + 1<<10
 
 var (
 	headerSize = int64(binary.Size(header{}) + crc32.Size)

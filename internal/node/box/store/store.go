@@ -1,4 +1,4 @@
-// Package store is a ballot box's folder: the ballots, and what the log has said of them.
+// Package store is a ballot box's folder: the ballots, the committees' dealings and shares, and what the log has said of them.
 //
 // Ballots are appended to segments, with one sync for all that were waiting. Nothing else is synced on their
 // way. The index is a database with no write-ahead log, so a crash takes it back to some earlier moment; the
@@ -7,7 +7,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,7 +67,9 @@ type Store struct {
 	// Ciphertexts are kept only briefly, so they have their own segments. Whole ballots that
 	// are fetched or moved have theirs so that no gateway waits for them.
 	stored, ciphertexts, copies *appender
-	appenders                   sync.WaitGroup
+	// Nor does any wait for a share, or a share for a dealing.
+	shares, dealings *appender
+	appenders        sync.WaitGroup
 
 	mu sync.Mutex
 	state
@@ -83,6 +84,10 @@ type state struct {
 	lastSegment uint64
 	untaken     map[Source]int64 // bytes
 	untakenIn   map[uint64]int64 // the same, by poll
+	// lackingDealings is tableDealings, which is read too often to pass over all that it has had.
+	lackingDealings map[key]uint8
+	// passedOver is how many of the first leaves may have work that the index lacks.
+	passedOver int64
 	// missing counts the ballots that are wanted, and overdue those of them that were taken before leaf number mark.
 	missing, overdue int64
 	mark             uint64
@@ -110,6 +115,7 @@ func Open(cfg Config) (*Store, error) {
 	}
 	s.lock = lock
 	s.stored, s.ciphertexts, s.copies = s.newAppender(), s.newAppender(), s.newAppender()
+	s.shares, s.dealings = s.newAppender(), s.newAppender()
 	return s, nil
 }
 
@@ -118,7 +124,7 @@ func open(cfg Config, lockErr error) (*Store, error) {
 	s.life, s.fail = context.WithCancelCause(context.Background())
 	s.writing, s.endWriting = context.WithCancelCause(context.Background())
 	s.indexDisk = indexDisk{FS: cfg.FS, s: s, memory: vfs.NewMem()}
-	s.state = state{polls: map[uint64]Poll{}, ownGateways: map[string]int{}, segments: map[uint64]*segment{}, untaken: map[Source]int64{}, untakenIn: map[uint64]int64{}}
+	s.state = state{polls: map[uint64]Poll{}, ownGateways: map[string]int{}, segments: map[uint64]*segment{}, untaken: map[Source]int64{}, untakenIn: map[uint64]int64{}, lackingDealings: map[key]uint8{}}
 	if s.unsure = lockErr != nil; s.unsure {
 		s.StopWriting(lockErr)
 	}
@@ -154,10 +160,7 @@ func (s *Store) Failed() <-chan struct{} { return s.life.Done() }
 func (s *Store) Err() error { return context.Cause(s.life) }
 
 // Stalled returns for how long a write of gateways' ballots has been under way.
-func (s *Store) Stalled() time.Duration {
-	now := time.Now()
-	return now.Sub(*cmp.Or(s.stored.busySince.Load(), &now))
-}
+func (s *Store) Stalled() time.Duration { return s.stored.stalled() }
 
 // Figures describe a store at some moment.
 type Figures struct {
