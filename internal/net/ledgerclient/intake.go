@@ -32,6 +32,7 @@ var errStaleBeat = errors.New("a later beat has taken this one's place")
 
 type intake struct {
 	service  apiconnect.IntakeServiceClient
+	work     apiconnect.WorkIntakeServiceClient
 	replicas []contact
 	detours  Detours
 

@@ -45,7 +45,8 @@ var BulkyProcedures = []string{
 
 // IsProcedure reports whether a path is under one of the ledger's services.
 func IsProcedure(path string) bool {
-	return strings.HasPrefix(path, "/"+apiconnect.LedgerServiceName+"/") || strings.HasPrefix(path, "/"+apiconnect.IntakeServiceName+"/")
+	return strings.HasPrefix(path, "/"+apiconnect.LedgerServiceName+"/") || strings.HasPrefix(path, "/"+apiconnect.IntakeServiceName+"/") ||
+		path == apiconnect.WorkIntakeServiceSubmitWorkProcedure
 }
 
 // ClientOptions returns the options for every client. Nearly all of our bytes

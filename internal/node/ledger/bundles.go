@@ -30,12 +30,12 @@ func checkSender(ctx context.Context, gateway []byte) error {
 	return nil
 }
 
-// screen refuses a command of the ballot's path as every replica would if it were logged.
+// screen refuses a gateway's or a box's command as every replica would if it were logged.
 // It catches up before it refuses. An outcome means that there is nothing left to do.
 func (n *node) screen(ctx context.Context, command *rulespb.Command) (*api.Outcome, error) {
 	data, err := authority.Encode(command)
 	if err == nil {
-		_, err = n.checker.Decode(data)
+		command, err = n.checker.Decode(data)
 	}
 	if err != nil {
 		return nil, err

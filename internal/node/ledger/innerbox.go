@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/quorumglass/quorumglass/api/apiconnect"
@@ -27,13 +28,15 @@ func (l *limits) serve(ctx context.Context, cfg Config, identity ed25519.Private
 	return transport.Serve(ctx, server, limit.Listen(transport.Gatherable(cfg.Listener), l.connections[stranger]))
 }
 
+var boxServices = []string{apiconnect.BoxServiceName, apiconnect.HandInServiceName, apiconnect.WorkServiceName, apiconnect.ShareServiceName}
+
 // withBox shares the replica's port with a ballot box, which has its own limits on all but connections.
 func (l *limits) withBox(own, box http.Handler) http.Handler {
 	if box == nil {
 		return own
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !strings.HasPrefix(r.URL.Path, "/"+apiconnect.BoxServiceName+"/") && !strings.HasPrefix(r.URL.Path, "/"+apiconnect.HandInServiceName+"/") {
+		if service, _, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/"); !slices.Contains(boxServices, service) {
 			own.ServeHTTP(w, r)
 			return
 		}

@@ -29,6 +29,8 @@ func (n *node) GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatus
 		Settings:      summary.Settings,
 		Edition:       summary.Edition,
 		LatestEdition: rules.LatestEdition,
+
+		FifthEditionLeaf: summary.FifthEditionLeaf,
 	}
 	if horizon := summary.Horizon; horizon.Job != 0 {
 		response.Horizon = &api.Horizon{Job: horizon.Job, Leaf: horizon.Leaf}

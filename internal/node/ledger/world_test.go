@@ -323,7 +323,7 @@ func (p *play) dealing(number int) []byte {
 	for i := range p.job.Drawn.Committee {
 		keys = append(keys, p.member(i+1).public)
 	}
-	return must(p.crypto.Deal(number, keys))
+	return must(p.crypto.Deal(number, must(records.SeatKeys(p.network.Profile, p.job.Spec(), keys))))
 }
 
 func (p *play) deal(signer ed25519.PrivateKey, dealing []byte) *api.SubmitRequest {

@@ -102,6 +102,8 @@ type Stats struct {
 	// Settings is their number.
 	Settings uint64
 	Edition  uint32
+	// FifthEditionLeaf is the place in the log of the leaf that began it, if one did.
+	FifthEditionLeaf uint64
 }
 
 // Stats counts without looking at any record.
@@ -116,6 +118,8 @@ func (s *State) Stats() Stats {
 		Accounts:      len(s.accounts),
 		Settings:      s.amended.GetNumber(),
 		Edition:       s.edition,
+
+		FifthEditionLeaf: s.fifthEditionLeaf,
 	}
 }
 
