@@ -3,7 +3,6 @@ package box
 import (
 	"cmp"
 	"context"
-	"errors"
 	"sync"
 	"time"
 
@@ -20,25 +19,6 @@ import (
 
 // piecesAtOnce is how many pieces are fetched in the background for open polls. As many more may be for other needs.
 const piecesAtOnce = 16
-
-// fitFor refuses if the box should be sent no work of some kind. Shares may use half of the disk's
-// reserve, since a poll that has given receipts fails without them.
-func (o *opening) fitFor(kind api.Worked_Kind) error {
-	if kind == api.Worked_KIND_DEALING {
-		return o.fitWith(o.store.StalledFor(kind), 1)
-	}
-	return o.fitWith(o.store.StalledFor(kind), bareReserve)
-}
-
-// readPiece returns a piece from the disk, or else from the other boxes, even if there is no room to store it. It must not be changed.
-func (o *opening) readPiece(ctx context.Context, piece *api.Worked_Piece) ([]byte, error) {
-	row := intake.RowOfPiece(piece)
-	data, err := o.store.ReadPiece(row)
-	if errors.Is(err, store.ErrLacking) && !o.hasLeft() {
-		return o.fetcher.pieces.get(ctx, row)
-	}
-	return data, err
-}
 
 // readFor returns what a fetch gives for a row.
 func readFor(from *store.Reader, row *api.Row, bare bool) ([]byte, error) {
@@ -90,10 +70,7 @@ func newPieceFetcher(life context.Context, o *opening, peers *boxclient.Shard) *
 // wake is called when leaves have been read.
 func (f *pieceFetcher) wake() {
 	if f.o.store.LacksDealings() {
-		select {
-		case f.news <- struct{}{}:
-		default:
-		}
+		signal(f.news)
 	}
 }
 

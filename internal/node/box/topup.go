@@ -101,7 +101,8 @@ func (o *opening) readAgain(ctx context.Context, from, end int64, rowsOf func(*e
 			}
 		}
 		err := o.store.TopUp(bundles)
-		if o.fetcher.pieces.wake(); err != nil || run.After.N < end {
+		o.fetcher.pieces.wake()
+		if o.polls.readLate(run.Leaves); err != nil || run.After.N < end {
 			return err
 		}
 		return errReread

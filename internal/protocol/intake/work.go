@@ -67,7 +67,10 @@ func RowOfPiece(piece *api.Worked_Piece) *api.Row {
 func IsPiece(serial uint32) bool { return serial >= firstPieceSerial }
 
 // PieceOfRow undoes [RowOfPiece]. A row does not say whether its piece is lasting.
-func PieceOfRow(row *api.Row) *api.Worked_Piece {
+func PieceOfRow(row *api.Row) (_ *api.Worked_Piece, ok bool) {
+	if !IsPiece(row.GetSerial()) {
+		return nil, false
+	}
 	number := row.Serial - firstPieceSerial
-	return &api.Worked_Piece{Job: row.Job, Kind: api.Worked_Kind(number / pieceSerials), Member: number % pieceSerials, Hash: row.Digest}
+	return &api.Worked_Piece{Job: row.Job, Kind: api.Worked_Kind(number / pieceSerials), Member: number % pieceSerials, Hash: row.Digest}, true
 }

@@ -49,6 +49,11 @@ func leadingPiece(data []byte) (_ Ballot, ok bool) {
 	return piece.asBallot(), sha256.Sum256(piece.Data) == [sha256.Size]byte(piece.Row.Digest)
 }
 
+func kindOf(row *api.Row) api.Worked_Kind {
+	piece, _ := intake.PieceOfRow(row)
+	return piece.GetKind()
+}
+
 func (s *Store) appenderOf(kind api.Worked_Kind) *appender {
 	if kind == api.Worked_KIND_DEALING {
 		return s.dealings
@@ -61,7 +66,10 @@ func (s *Store) StalledFor(kind api.Worked_Kind) time.Duration { return s.append
 
 // KeepPieces returns nil once some pieces of one kind, and their expiry, are synced. One that the store has is not
 // written again, and needs no Data. If one has none and is not there, whole and sound, the error is [ErrLacking].
-func (s *Store) KeepPieces(ctx context.Context, kind api.Worked_Kind, pieces []Piece, expiresMs int64) error {
+func (s *Store) KeepPieces(ctx context.Context, pieces []Piece, expiresMs int64) error {
+	if len(pieces) == 0 {
+		return nil
+	}
 	records := make([]record, len(pieces))
 	for i, piece := range pieces {
 		switch {
@@ -73,7 +81,7 @@ func (s *Store) KeepPieces(ctx context.Context, kind api.Worked_Kind, pieces []P
 			return cmp.Or(s.Err(), s.Unwritable(), ErrLacking)
 		}
 	}
-	return s.appenderOf(kind).append(ctx, records)
+	return s.appenderOf(kindOf(pieces[0].Row)).append(ctx, records)
 }
 
 // FillPiece adds one that was lacking.
@@ -99,17 +107,17 @@ func (n News) TakeWork(leaf uint64, holders uint32, pieces []*api.Worked_Piece) 
 
 // takePiece is for an open poll. Every box needs its dealings, and only the holders need a share.
 func (c *change) takePiece(row *api.Row, leaf uint64, holders uint32) {
-	c.take(keyOf(row), leaf, holders, intake.PieceOfRow(row).Kind == api.Worked_KIND_DEALING)
+	c.take(keyOf(row), leaf, holders, kindOf(row) == api.Worked_KIND_DEALING)
 }
 
 // Pieces lists those that the log has taken for a poll: the dealings and then the shares, each by member.
 // Once the poll is final, it comes to list only those that this box owes.
-func (s *Store) Pieces(job uint64) (pieces []*api.Worked_Piece, _ error) {
+func (s *Store) Pieces(job uint64) (pieces []*api.Row, _ error) {
 	first := keyOf(intake.RowOfPiece(&api.Worked_Piece{Job: job}))
 	for k, value := range s.scan(numbered(tableEntries, job), first.in(tableEntries)) {
 		var e entry
 		if s.check(decode(value, &e)); e.Taken {
-			pieces = append(pieces, intake.PieceOfRow(keyIn(k).row()))
+			pieces = append(pieces, keyIn(k).row())
 		}
 	}
 	return pieces, s.Err()

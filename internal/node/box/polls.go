@@ -1,0 +1,140 @@
+package box
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+// A pollWatcher is told of the shard's open polls, one call at a time, once the store knows. It must not block.
+type pollWatcher interface {
+	// Poll gives a proved record, after each milestone and when the box starts. It may repeat or skip a stage,
+	// and be ahead of the leaves that have been read, but it never goes back.
+	Poll(job *api.Job)
+	// Worked gives a leaf that has pieces. Those from before the box started are only in the store.
+	Worked(leaf *api.Worked)
+	// Ended is the last call about a poll.
+	Ended(job uint64)
+}
+
+// openPolls tells a watcher what the log says. The log is not read again at a start, so it fetches the records that it lacks.
+type openPolls struct {
+	o       *opening
+	watcher pollWatcher
+	news    chan struct{}
+
+	mu sync.Mutex
+	// unknown has the open polls whose records are to be fetched.
+	unknown map[uint64]bool
+}
+
+func newOpenPolls(o *opening) *openPolls {
+	p := &openPolls{o: o, news: make(chan struct{}, 1), unknown: map[uint64]bool{}}
+	for _, job := range o.store.Polls() {
+		p.unknown[job] = true
+	}
+	return p
+}
+
+// read takes some leaves, and the polls that they changed in the store.
+func (p *openPolls) read(leaves []*evidence.Leaf, changed []uint64) {
+	if p.watcher == nil {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	told := map[uint64]bool{}
+	for _, leaf := range leaves {
+		// A record shows the whole run, so once is enough.
+		if evidence.IsMilestone(leaf.Event.Event) && !told[leaf.Job] {
+			told[leaf.Job] = true
+			p.tell(leaf.Job, nil)
+		}
+		if rows, _ := p.o.workOf(leaf); len(rows) > 0 {
+			p.watcher.Worked(leaf.GetWorked())
+		}
+	}
+	for _, job := range changed {
+		if _, open := p.o.store.Poll(job); !open {
+			delete(p.unknown, job)
+			p.watcher.Ended(job)
+		}
+	}
+}
+
+// readLate takes leaves that were passed over, and tells of the work of the polls that are still open.
+func (p *openPolls) readLate(leaves []*evidence.Leaf) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, leaf := range leaves {
+		if worked := leaf.GetWorked(); worked != nil && worked.Shard == p.o.shard && p.watcher != nil {
+			pieces := slices.DeleteFunc(slices.Clone(worked.Pieces), func(piece *api.Worked_Piece) bool {
+				_, open := p.o.store.Poll(piece.Job)
+				return !open
+			})
+			if len(pieces) > 0 {
+				p.watcher.Worked(&api.Worked{TimeMs: worked.TimeMs, Shard: worked.Shard, Holders: worked.Holders, Pieces: pieces})
+			}
+		}
+	}
+}
+
+// tell gives the watcher an open poll's latest record, or else one that has just been fetched. With neither, it has one fetched.
+func (p *openPolls) tell(job uint64, fetched *api.Job) {
+	delete(p.unknown, job)
+	if _, open := p.o.store.Poll(job); !open {
+		return
+	}
+	if record := cmp.Or(p.o.follower.Known(job), fetched); record != nil {
+		p.watcher.Poll(record)
+		return
+	}
+	p.unknown[job] = true
+	signal(p.news)
+}
+
+// recall fetches the records that are lacking, until ctx ends.
+func (p *openPolls) recall(ctx context.Context) {
+	for p.watcher != nil && ctx.Err() == nil {
+		p.mu.Lock()
+		jobs := slices.Sorted(maps.Keys(p.unknown))
+		p.mu.Unlock()
+		var fetching errgroup.Group
+		fetching.SetLimit(lookups)
+		for _, job := range jobs {
+			if ctx.Err() != nil {
+				break
+			}
+			fetching.Go(func() error {
+				record, err := p.o.follower.Record(ctx, job)
+				p.mu.Lock()
+				defer p.mu.Unlock()
+				if err == nil {
+					p.tell(job, record)
+				}
+				return err
+			})
+		}
+		if fetching.Wait() != nil {
+			sleep.For(ctx, p.o.tunables.Retry)
+		} else {
+			await(ctx, p.news)
+		}
+	}
+}
+
+// signal wakes whoever waits on a channel that has room for one, now or when it next does.
+func signal(news chan<- struct{}) {
+	select {
+	case news <- struct{}{}:
+	default:
+	}
+}
