@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"maps"
+	"math/bits"
 	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
@@ -177,9 +178,14 @@ func (r *Ring) decodeKept(contents []byte) (*kept, error) {
 
 // locator is the exclusive or of the numbers of all bits that are set, so a flipped bit changes it by its own number. It is never zero.
 func locator(data []byte) uint64 {
-	sum := uint64(1 << 63)
-	for bit := range 8 * uint64(len(data)) {
-		sum ^= bit * uint64(data[bit/8]>>(bit%8)&1)
+	// A bit's number is that of its byte, and then three bits for its place there. An even number of either cancels.
+	sum, places := uint64(1<<63), byte(0)
+	for i, b := range data {
+		sum ^= uint64(8*i) * uint64(bits.OnesCount8(b)&1)
+		places ^= b
+	}
+	for place := range uint64(8) {
+		sum ^= place * uint64(places>>place&1)
 	}
 	return sum
 }
