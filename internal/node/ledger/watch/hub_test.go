@@ -116,3 +116,18 @@ func TestOnlyTheFirstPublishersAreWokenAfterTheShares(t *testing.T) {
 		want(api.Stage_STAGE_COMPLETE, time.Minute, 5)
 	})
 }
+
+func TestAResultThatComesWithTheSharesWakesNoMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := NewHub()
+		member, observer := watcher(t, h, Filter{Operator: []byte("a")}), watcher(t, h, Filter{})
+		for stage, wait := range []time.Duration{0, time.Minute} {
+			publish(h, 1, []api.Stage{api.Stage_STAGE_DECRYPTING, api.Stage_STAGE_COMPLETE}[stage], "a")
+			seen, observerWaited := next(t, observer)
+			heard, memberWaited := next(t, member)
+			if len(seen) != 1 || observerWaited != 0 || len(heard) != 1 || memberWaited != wait {
+				t.Errorf("the observer got %v after %v, and the member %v after %v", seen, observerWaited, heard, memberWaited)
+			}
+		}
+	})
+}
