@@ -2,6 +2,7 @@ package verify
 
 import (
 	"context"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -56,7 +57,9 @@ func paidFor[V any](ctx context.Context, v *Verifier, c *cache.Cache[uint64, V],
 
 // Slices returns every member's part of a keyed job's summed dealings.
 func (v *Verifier) Slices(ctx context.Context, job *api.Job, pay Payer) ([][]byte, error) {
-	sum, err := paidFor(ctx, v, v.slices, job, pay, v.sum)
+	sum, err := paidFor(ctx, v, v.slices, job, pay, func(ctx context.Context, job *api.Job, jobContext *bfv.Job) (*summed, int, error) {
+		return v.sum(ctx, job, jobContext, func(work func() error) error { return work() })
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -120,34 +123,50 @@ func (v *Verifier) summed(ctx context.Context, job *api.Job) (*summed, error) {
 		if err != nil {
 			return nil, 0, err
 		}
-		// The dealings are read in the pool too, which bounds how many are in memory.
-		var sum *summed
-		var size int
-		err = v.pool.Do(ctx, sched.Urgent, func() (err error) {
-			sum, size, err = v.sum(ctx, job, jobContext)
-			return err
+		return v.sum(ctx, job, jobContext, func(work func() error) error {
+			return v.pool.DoBy(ctx, sched.Urgent, time.UnixMilli(job.EndsMs()), work)
 		})
-		return sum, size, err
 	})
 }
 
-func (v *Verifier) sum(ctx context.Context, job *api.Job, jobContext *bfv.Job) (sum *summed, size int, err error) {
-	sum = new(summed)
-	if sum.slices = v.spill.get(job.Id); sum.slices == nil {
-		sum.slices, err = v.addDealings(ctx, job, jobContext.Params())
+// sum gives all its arithmetic to compute, and none of its reading, which may wait for other nodes.
+func (v *Verifier) sum(ctx context.Context, job *api.Job, jobContext *bfv.Job, compute func(func() error) error) (_ *summed, size int, err error) {
+	params, sum := jobContext.Params(), &summed{slices: v.spill.get(job.Id)}
+	if sum.slices == nil {
+		if sum.slices, err = v.addDealings(ctx, job, params, compute); err != nil {
+			return nil, 0, err
+		}
 	}
-	if err == nil && !job.Stage.Final() {
-		sum.verifiers, err = v.shareVerifiers(ctx, job, jobContext, sum.slices)
+	if job.Stage.Final() {
+		return sum, sum.size(), nil
 	}
+	keys := make([]*bfv.OperatorKey, len(job.Drawn.Committee))
+	if params.Version == bfv.V2 { // a later share rests on its slice alone
+		if keys, err = v.committeeKeys(ctx, job); err != nil {
+			return nil, 0, err
+		}
+	}
+	sum.verifiers = make([]*bfv.ShareVerifier, len(keys))
+	err = compute(func() (err error) {
+		for i := 0; i < len(keys) && err == nil; i++ {
+			sum.verifiers[i], err = jobContext.NewShareVerifier(bfv.Digest(job.Keyed.KeyDigest), i+1, keys[i], sum.slices[i])
+		}
+		return err
+	})
 	return sum, sum.size(), err
 }
 
-func (v *Verifier) addDealings(ctx context.Context, job *api.Job, params *bfv.Params) ([][]byte, error) {
-	dealings, err := v.readDealings(ctx, job)
-	if err != nil {
-		return nil, err
-	}
-	slices, err := params.SumSlices(dealings)
+func (v *Verifier) addDealings(ctx context.Context, job *api.Job, params *bfv.Params, compute func(func() error) error) (slices [][]byte, err error) {
+	err = v.summing.Do(ctx, int64(len(job.Keyed.Dealings)*params.MaxDealingSize()), func() error {
+		dealings, err := v.readDealings(ctx, job)
+		if err != nil {
+			return err
+		}
+		return compute(func() (err error) {
+			slices, err = params.SumSlices(dealings)
+			return err
+		})
+	})
 	if err == nil && !job.Stage.Final() && v.slices.Bytes() > sliceBudget/2 {
 		v.spill.put(job.Id, slices)
 	}
@@ -159,25 +178,9 @@ func (v *Verifier) readDealings(ctx context.Context, job *api.Job) ([][]byte, er
 	reads, ctx := errgroup.WithContext(ctx)
 	for i, dealing := range job.Keyed.Dealings {
 		reads.Go(func() (err error) {
-			dealings[i], err = v.blob(ctx, [32]byte(dealing.Hash))
+			dealings[i], err = v.dealing(ctx, job, dealing)
 			return err
 		})
 	}
 	return dealings, reads.Wait()
-}
-
-func (v *Verifier) shareVerifiers(ctx context.Context, job *api.Job, jobContext *bfv.Job, slices [][]byte) (_ []*bfv.ShareVerifier, err error) {
-	keys := make([]*bfv.OperatorKey, len(job.Drawn.Committee))
-	if jobContext.Params().Version == bfv.V2 { // a later share rests on its slice alone
-		if keys, err = v.committeeKeys(ctx, job); err != nil {
-			return nil, err
-		}
-	}
-	verifiers := make([]*bfv.ShareVerifier, len(keys))
-	for i, key := range keys {
-		if verifiers[i], err = jobContext.NewShareVerifier(bfv.Digest(job.Keyed.KeyDigest), i+1, key, slices[i]); err != nil {
-			return nil, err
-		}
-	}
-	return verifiers, nil
 }

@@ -39,6 +39,9 @@ const (
 // BlobReader fetches a blob that the ledger's state names.
 type BlobReader func(ctx context.Context, hash [32]byte) ([]byte, error)
 
+// A DealingReader fetches one of a keyed job's dealings.
+type DealingReader func(ctx context.Context, job *api.Job, dealing *api.Dealing) ([]byte, error)
+
 // A TotalReader fetches the total that a job has committed.
 type TotalReader func(ctx context.Context, job *api.Job) ([]byte, error)
 
@@ -47,7 +50,9 @@ type Verifier struct {
 	network records.Network
 	pool    *sched.Scheduler
 	room    *sched.Room
+	summing *sched.Room
 	blob    BlobReader
+	dealing DealingReader
 
 	contexts *cache.Cache[uint64, *bfv.Job]
 	keys     *cache.Cache[[32]byte, *bfv.OperatorKey]
@@ -66,10 +71,14 @@ type seat struct {
 // New returns a verifier with empty caches. It may keep a file with no name in dir, until it is closed.
 func New(network records.Network, pool *sched.Scheduler, blob BlobReader, dir string) *Verifier {
 	return &Verifier{
-		network:  network,
-		pool:     pool,
-		room:     sched.NewRoom(checkingBudget),
-		blob:     blob,
+		network: network,
+		pool:    pool,
+		room:    sched.NewRoom(checkingBudget),
+		summing: sched.NewRoom(summingBudget),
+		blob:    blob,
+		dealing: func(ctx context.Context, _ *api.Job, dealing *api.Dealing) ([]byte, error) {
+			return blob(ctx, [32]byte(dealing.Hash))
+		},
 		contexts: cache.New[uint64, *bfv.Job](contextBudget),
 		keys:     cache.New[[32]byte, *bfv.OperatorKey](keyBudget),
 		dealings: cache.New[uint64, []dealt](dealingBudget),
@@ -78,6 +87,12 @@ func New(network records.Network, pool *sched.Scheduler, blob BlobReader, dir st
 		totals:   cache.New[uint64, *bfv.Total](totalBudget),
 		spill:    spill{dir: dir},
 	}
+}
+
+// WithDealings is for a node that does not find dealings by their hashes alone. It must come before any other call.
+func (v *Verifier) WithDealings(read DealingReader) *Verifier {
+	v.dealing = read
+	return v
 }
 
 // Close gives back what the verifier has on the disk.
@@ -122,8 +137,9 @@ func (v *Verifier) EpochKey(named *api.EpochKey, data []byte) error {
 
 // A Proof is a dealing, an anchor or a share that is ready to be checked.
 type Proof struct {
-	// Class is how urgent the check is.
-	Class sched.Class
+	// Class is how urgent the check is, and Deadline when its job fails without it.
+	Class    sched.Class
+	Deadline time.Time
 	// Memory is about what Check takes, if that can be much.
 	Memory int64
 	// Check takes milliseconds of one processor, and waits for nothing.
@@ -132,12 +148,12 @@ type Proof struct {
 	KeyPart, SlicesHash []byte
 }
 
-// checkingBudget is the memory for the large proofs that are being checked.
-const checkingBudget = 640 << 20
+// checkingBudget is the memory for the large proofs that are being checked, and summingBudget for the dealings that are being added up.
+const checkingBudget, summingBudget = 640 << 20, 128 << 20
 
 // InTurn calls work, which may check a proof, once there is memory and a processor for that.
 func (v *Verifier) InTurn(ctx context.Context, proof Proof, work func() error) error {
-	return v.room.Do(ctx, proof.Memory, func() error { return v.pool.Do(ctx, proof.Class, work) })
+	return v.room.Do(ctx, proof.Memory, func() error { return v.pool.DoBy(ctx, proof.Class, proof.Deadline, work) })
 }
 
 // Dealing gathers what it takes to check a member's dealing.
@@ -156,7 +172,10 @@ func (v *Verifier) Dealing(ctx context.Context, job *api.Job, member int, dealin
 	keys, err := v.committeeKeys(ctx, job)
 	check := func() error { return records.Refusal(jobContext.VerifyDealing(member, keys, dealing)) }
 	slicesHash := sha256.Sum256(records.SliceHashes(parts.Slices))
-	return Proof{Class: sched.Bulk, Memory: jobContext.Params().DealingMemory(), Check: check, KeyPart: parts.KeyPart, SlicesHash: slicesHash[:]}, err
+	return Proof{
+		Class: sched.Bulk, Deadline: time.UnixMilli(records.KeyedBy(job)), Memory: jobContext.Params().DealingMemory(),
+		Check: check, KeyPart: parts.KeyPart, SlicesHash: slicesHash[:],
+	}, err
 }
 
 // Anchor gathers what it takes to check a member's anchor.
@@ -173,7 +192,7 @@ func (v *Verifier) Anchor(ctx context.Context, job *api.Job, member int, anchor 
 		_, err := verifier.VerifyAnchor(anchor)
 		return records.Refusal(err)
 	}
-	return Proof{Class: sched.Bulk, Check: check}, err
+	return Proof{Class: sched.Bulk, Deadline: time.UnixMilli(job.ClosesMs()), Check: check}, err
 }
 
 // Share gathers what it takes to check a member's share of a closed job's total.
@@ -195,11 +214,11 @@ func (v *Verifier) Share(ctx context.Context, job *api.Job, read TotalReader, me
 	if err != nil {
 		return Proof{}, err
 	}
-	total, err := v.total(ctx, job, params, read)
+	total, err := v.Total(ctx, job, read)
 	check := func() error {
 		return records.Refusal(verifier.VerifyAnswer(total, records.WholeShare(params, total, share.Value, share.Proof)))
 	}
-	return Proof{Class: sched.Urgent, Check: check}, err
+	return Proof{Class: sched.Urgent, Deadline: time.UnixMilli(job.EndsMs()), Check: check}, err
 }
 
 // Release gathers what it takes to check the release of a locked job.
@@ -212,19 +231,23 @@ func (v *Verifier) Release(ctx context.Context, job *api.Job, release records.Re
 	return Proof{Check: func() error { return release.Check(jobContext, job.Spec(), slices[len(slices)-1]) }}, err
 }
 
-// total reads, checks and decodes a job's committed total, once for all its shares.
-func (v *Verifier) total(ctx context.Context, job *api.Job, params *bfv.Params, read TotalReader) (*bfv.Total, error) {
+// Total reads, checks and decodes a job's committed total, once for all its shares.
+func (v *Verifier) Total(ctx context.Context, job *api.Job, read TotalReader) (*bfv.Total, error) {
 	return v.totals.Get(ctx, job.Id, func() (*bfv.Total, int, error) {
 		ctx, cancel := detach(ctx)
 		defer cancel()
+		jobContext, err := v.context(ctx, job)
+		if err != nil {
+			return nil, 0, err
+		}
 		data, err := read(ctx, job)
 		if err != nil {
 			return nil, 0, err
 		}
-		total, err := records.Total(params, job, data)
+		total, err := records.Total(jobContext.Params(), job, data)
 		if err != nil {
-			// That is no fault of the member's, who should try another replica.
-			return nil, 0, api.Refuse(api.Reason_REASON_UNAVAILABLE, "this replica cannot read the total: %v", err)
+			// That is no fault of the member's, who should try another node.
+			return nil, 0, api.Refuse(api.Reason_REASON_UNAVAILABLE, "this node cannot read the total: %v", err)
 		}
 		return total, 4 * len(data), nil // packed, unpacked and transformed
 	})
@@ -234,36 +257,20 @@ func tooLarge(what string, size, limit int) error {
 	return api.Refuse(api.Reason_REASON_TOO_LARGE, "the %s has %d bytes; this job's limit is %d", what, size, limit)
 }
 
+// Params returns those of a job that has a committee.
+func (v *Verifier) Params(ctx context.Context, job *api.Job) (*bfv.Params, error) {
+	jobContext, err := v.context(ctx, job)
+	if err != nil {
+		return nil, err
+	}
+	return jobContext.Params(), nil
+}
+
 func (v *Verifier) context(ctx context.Context, job *api.Job) (*bfv.Job, error) {
 	return v.contexts.Get(ctx, job.Id, func() (*bfv.Job, int, error) {
 		jobContext, err := v.network.Job(job)
 		// Most of it is one polynomial, in two forms of eight bytes a coefficient.
 		return jobContext, 2*8*v.network.Profile.Degree() + 4*partSize, err
-	})
-}
-
-func (v *Verifier) committeeKeys(ctx context.Context, job *api.Job) ([]*bfv.OperatorKey, error) {
-	keys := make([]*bfv.OperatorKey, len(job.Drawn.Committee))
-	for i, member := range job.Drawn.Committee {
-		var err error
-		if keys[i], err = v.operatorKey(ctx, [32]byte(member.Key.Hash)); err != nil {
-			return nil, err
-		}
-	}
-	return records.SeatKeys(v.network.Profile, job.Spec(), keys)
-}
-
-func (v *Verifier) operatorKey(ctx context.Context, hash [32]byte) (*bfv.OperatorKey, error) {
-	return v.keys.Get(ctx, hash, func() (*bfv.OperatorKey, int, error) {
-		ctx, cancel := detach(ctx)
-		defer cancel()
-		data, err := v.blob(ctx, hash)
-		if err != nil {
-			return nil, 0, err
-		}
-		// This takes either form, since jobs of both versions share the cache. One of version 2 refuses a short key itself.
-		key, err := bfv.ParseOperatorKeyFor(bfv.V3, v.network.Profile, data)
-		return key, len(data), err
 	})
 }
 

@@ -3,6 +3,7 @@ package box
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/quorumglass/quorumglass/internal/node/box/holder"
 	"github.com/quorumglass/quorumglass/internal/sys/host"
 )
 
@@ -10,6 +11,7 @@ const metricPrefix = "quorumglass_box_"
 
 type metrics struct {
 	held, verified, refused, fetched, totals, failures, oldDamaged prometheus.Counter
+	work                                                           *holder.Metrics
 }
 
 func newMetrics() *metrics {
@@ -17,6 +19,7 @@ func newMetrics() *metrics {
 		return prometheus.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
 	}
 	return &metrics{
+		work:       holder.NewMetrics(metricPrefix),
 		held:       counter("ballots_held_total", "Ballots that the box has signed for, copies included."),
 		verified:   counter("proofs_checked_total", "Ballots whose proofs it has checked."),
 		refused:    counter("stores_refused_total", "Stores for which it did not sign."),
@@ -39,7 +42,7 @@ func (b *Box) collectors() []prometheus.Collector {
 		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, value)
 	}
 	m := b.metrics
-	return []prometheus.Collector{
+	return append(m.work.Collectors(),
 		m.held, m.verified, m.refused, m.fetched, m.totals, m.failures, m.oldDamaged,
 		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: metricPrefix + "ballots_damaged_total", Help: "Stored ballots that have failed their checksums."},
 			read(func(o *opening) int64 { return int64(o.store.Damages()) })),
@@ -56,5 +59,6 @@ func (b *Box) collectors() []prometheus.Collector {
 		gauge("disk_free_bytes", "Room left for its folder.", host.FreeGauge(b.cfg.Dir)),
 		gauge("live_bytes", "What is still needed of its segments.", read(func(o *opening) int64 { return o.store.Figures().LiveBytes })),
 		gauge("untaken_bytes", "Stored ballots that the ledger has not taken.", read(func(o *opening) int64 { return o.store.Figures().UntakenBytes })),
-	}
+		gauge("work_cache_bytes", "Memory that holds epoch keys, summed dealings and totals.", read(func(o *opening) int64 { return int64(o.holder.CachedBytes()) })),
+	)
 }

@@ -1,0 +1,182 @@
+package holder
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+)
+
+const (
+	// maxBlobsBytes leaves room in a message for the blobs' tags and lengths.
+	maxBlobsBytes = rpc.MaxMessageSize - 1024
+	// readsPerByte is how many bytes of dealings that are read for a caller cost it one byte of its rate.
+	readsPerByte = 16
+)
+
+// ReadWork gives anybody what the log names of one of the shard's polls. It charges ctx's request for the work and the reply.
+func (h *Holder) ReadWork(ctx context.Context, request *api.ReadWorkRequest) (*api.ReadWorkResponse, error) {
+	response, err := new(api.ReadWorkResponse), error(nil)
+	switch what := request.What.(type) {
+	case *api.ReadWorkRequest_Blobs:
+		blobs := new(api.GetBlobsResponse)
+		blobs.Blobs, err = h.readBlobs(ctx, what.Blobs.GetJob(), what.Blobs.GetHashes())
+		response.What = &api.ReadWorkResponse_Blobs{Blobs: blobs}
+	case *api.ReadWorkRequest_Slices:
+		var slices *api.GetSlicesResponse
+		slices, err = h.readSlices(ctx, what.Slices)
+		response.What = &api.ReadWorkResponse_Slices{Slices: slices}
+	case *api.ReadWorkRequest_TotalOf:
+		var total []byte
+		total, err = h.readTotal(ctx, what.TotalOf)
+		response.What = &api.ReadWorkResponse_Total{Total: total}
+	default:
+		err = api.Refuse(api.Reason_REASON_MALFORMED, "ask for blobs, slices or a total")
+	}
+	if err != nil {
+		return nil, rpc.Refusal(err)
+	}
+	return response, nil
+}
+
+// Proof returns that of a share which the box has signed for, or the log has taken.
+func (h *Holder) Proof(ctx context.Context, job uint64, member uint32, hash []byte) ([]byte, error) {
+	data, err := h.cfg.Store.Get(ctx, intake.RowOfPiece(&api.Worked_Piece{Job: job, Member: member, Kind: api.Worked_KIND_SHARE, Hash: hash}))
+	return data, lack(err)
+}
+
+// A finder reads one blob.
+type finder func(context.Context) ([]byte, error)
+
+func (h *Holder) readBlobs(ctx context.Context, id uint64, hashes [][]byte) ([][]byte, error) {
+	if len(hashes) > blobsOfACall {
+		return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "ask for at most %d blobs at a time", blobsOfACall)
+	}
+	finders, err := h.awaitBlobs(ctx, id, hashes)
+	if err != nil {
+		return nil, err
+	}
+	return limit.InTurn(ctx, func() (blobs [][]byte, err error) {
+		room := maxBlobsBytes
+		for _, find := range finders {
+			blob, err := find(ctx)
+			if room -= len(blob); err != nil {
+				return nil, lack(err)
+			} else if room < 0 {
+				return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "only the first %d of these blobs fit a response", len(blobs))
+			}
+			if err := limit.Reserve(ctx, len(blob)); err != nil {
+				return nil, err
+			}
+			blobs = append(blobs, blob)
+		}
+		return blobs, nil
+	})
+}
+
+// awaitBlobs looks all of them up before any is read. The caller may have seen a leaf a moment before this box.
+func (h *Holder) awaitBlobs(ctx context.Context, id uint64, hashes [][]byte) ([]finder, error) {
+	ctx, cancel := context.WithTimeout(ctx, intake.WorkLag)
+	defer cancel()
+	for ended := false; ; {
+		job, changed := h.polls.get(id)
+		finders, err := h.findBlobs(id, job, hashes)
+		if finders != nil || err != nil {
+			return finders, err
+		}
+		if job == nil && !ended {
+			if job, err = h.Await(ctx, id, api.Stage_STAGE_DRAWING); err != nil {
+				return nil, err
+			}
+			ended = job.Stage.Final()
+			continue
+		}
+		if job != nil {
+			select {
+			case <-changed:
+				continue
+			case <-ctx.Done():
+			}
+		}
+		return nil, api.Refuse(api.Reason_REASON_NOT_FOUND, "this box has read of no such dealing, share or epoch key of poll %d", id)
+	}
+}
+
+// findBlobs returns nil unless each hash is of an open poll's epoch key, or of a piece that a leaf names.
+// It gives no other dealing, since a replica that is asked for one may ask the boxes.
+func (h *Holder) findBlobs(id uint64, open *api.Job, hashes [][]byte) (_ []finder, err error) {
+	finders := make([]finder, len(hashes))
+	var rows []*api.Row
+	for i, hash := range hashes {
+		if member := slices.IndexFunc(open.GetDrawn().GetCommittee(), func(m *api.Member) bool { return bytes.Equal(m.Key.Hash, hash) }); member >= 0 {
+			finders[i] = func(ctx context.Context) ([]byte, error) {
+				keys, err := h.verifier.MemberKeys(ctx, open)
+				if err != nil {
+					return nil, err
+				}
+				return keys[member].Bytes(), nil
+			}
+			continue
+		}
+		if rows == nil {
+			if rows, err = h.cfg.Store.Pieces(id); err != nil {
+				return nil, err
+			}
+		}
+		at := slices.IndexFunc(rows, func(row *api.Row) bool { return bytes.Equal(row.Digest, hash) })
+		if at < 0 {
+			return nil, nil
+		}
+		finders[i] = func(ctx context.Context) ([]byte, error) { return h.cfg.Store.Get(ctx, rows[at]) }
+	}
+	return finders, nil
+}
+
+func (h *Holder) readSlices(ctx context.Context, request *api.GetSlicesRequest) (*api.GetSlicesResponse, error) {
+	job, err := h.awaitLeaf(ctx, request.GetJob(), api.Stage_STAGE_VOTING)
+	if err != nil {
+		return nil, err
+	}
+	untaken := func(dealing *api.Dealing) bool { return !h.cfg.Store.Taken(rowOfDealing(job, dealing)) }
+	if job.Stage.Final() && slices.ContainsFunc(job.Dealings, untaken) {
+		return nil, api.Refuse(api.Reason_REASON_NOT_FOUND, "this box does not keep the dealings of poll %d; the replicas may", job.Id)
+	}
+	response, err := h.verifier.AnswerSlices(ctx, job, request, payForDealings)
+	if err != nil {
+		return nil, err
+	}
+	return response, limit.Reserve(ctx, proto.Size(response))
+}
+
+// payForDealings is a [verify.Payer].
+func payForDealings(ctx context.Context, read func() (bytes int, err error)) error {
+	_, err := limit.InTurn(ctx, func() (any, error) {
+		bytes, err := read()
+		limit.Work(ctx, bytes/readsPerByte)
+		return nil, err
+	})
+	return err
+}
+
+// readTotal serves only an open poll's members. The replicas keep totals for good.
+func (h *Holder) readTotal(ctx context.Context, id uint64) ([]byte, error) {
+	job, err := h.awaitLeaf(ctx, id, api.Stage_STAGE_DECRYPTING)
+	if err != nil {
+		return nil, err
+	}
+	if job.Stage.Final() {
+		return nil, errEnded(id)
+	}
+	total, err := h.verifier.Total(ctx, job, h.sources.total)
+	if err != nil {
+		return nil, err
+	}
+	data := total.Bytes()
+	return data, limit.Reserve(ctx, len(data))
+}

@@ -1,0 +1,67 @@
+package box
+
+// What package holder needs of a box, and the calls that it answers.
+
+import (
+	"context"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
+	"github.com/quorumglass/quorumglass/internal/node/box/holder"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+func (o *opening) newHolder(life context.Context) *holder.Holder {
+	return holder.New(life, holder.Config{
+		Network: o.network.Network, Scope: o.scope, Shard: o.shard, Keeper: o.keeper, Identity: o.cfg.Identity,
+		Store: o.workStore(), Log: workLog{o}, Ledger: o.ledger,
+		Processors: o.processors, ScratchDir: o.cfg.Dir, Metrics: o.metrics.work, Logger: o.log,
+	})
+}
+
+// StoreWork is reached only by the shard's boxes: see [limits.of].
+func (s service) StoreWork(ctx context.Context, request *api.StoreWorkRequest) (*api.StoreWorkResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, intake.HeldLife)
+	defer cancel()
+	return answer(s.box, func(o *opening) (*api.StoreWorkResponse, error) { return o.holder.StoreWork(ctx, request) })
+}
+
+func (s service) ReadWork(ctx context.Context, request *api.ReadWorkRequest) (*api.ReadWorkResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, intake.HeldLife)
+	defer cancel()
+	return answer(s.box, func(o *opening) (*api.ReadWorkResponse, error) { return o.holder.ReadWork(ctx, request) })
+}
+
+// workLog is a [holder.Log].
+type workLog struct{ o *opening }
+
+func (l workLog) Record(ctx context.Context, job uint64) (*api.Job, error) {
+	if l.o.follower.Known(job) == nil && !l.IsOpen(job) {
+		limit.Work(ctx, lookupCost)
+	}
+	return l.o.follower.Record(ctx, job)
+}
+
+func (l workLog) IsOpen(job uint64) bool {
+	_, open := l.o.store.Poll(job)
+	return open
+}
+
+func (l workLog) CatchUp(ctx context.Context) {
+	for ctx.Err() == nil {
+		asking, cancel := context.WithTimeout(ctx, intake.W)
+		latest, err := l.o.follower.Latest(asking)
+		if cancel(); err == nil && l.o.awaitLog(ctx, uint64(latest.N)) {
+			return
+		}
+		sleep.For(ctx, l.o.tunables.Retry)
+	}
+}
+
+func (l workLog) NowMs(ctx context.Context) (int64, error) {
+	if !await(ctx, l.o.timed) {
+		return 0, api.Refuse(api.Reason_REASON_UNAVAILABLE, "the ballot box has yet to learn the ledger's time")
+	}
+	return max(l.o.ledger.Now().UnixMilli(), l.o.store.Progress().TimeMs), nil
+}
