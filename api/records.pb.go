@@ -375,7 +375,7 @@ func (x Worked_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Worked_Kind.Descriptor instead.
 func (Worked_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{37, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{38, 0}
 }
 
 // Job is all that the ledger knows of one poll, bulky data aside. Its
@@ -3699,6 +3699,7 @@ type Event struct {
 	//	*Event_Era
 	//	*Event_Refused
 	//	*Event_Worked
+	//	*Event_Crowded
 	//	*Event_ElectorateSet
 	Kind isEvent_Kind `protobuf_oneof:"kind"`
 	// What the write behind this leaf was charged, if anything.
@@ -4021,6 +4022,15 @@ func (x *Event) GetWorked() *Worked {
 	return nil
 }
 
+func (x *Event) GetCrowded() *Crowded {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Crowded); ok {
+			return x.Crowded
+		}
+	}
+	return nil
+}
+
 func (x *Event) GetElectorateSet() *ElectorateSet {
 	if x != nil {
 		if x, ok := x.Kind.(*Event_ElectorateSet); ok {
@@ -4186,6 +4196,10 @@ type Event_Worked struct {
 	Worked *Worked `protobuf:"bytes,301,opt,name=worked,proto3,oneof"`
 }
 
+type Event_Crowded struct {
+	Crowded *Crowded `protobuf:"bytes,304,opt,name=crowded,proto3,oneof"`
+}
+
 type Event_ElectorateSet struct {
 	// This one belongs to its job.
 	ElectorateSet *ElectorateSet `protobuf:"bytes,302,opt,name=electorate_set,json=electorateSet,proto3,oneof"`
@@ -4249,7 +4263,71 @@ func (*Event_Refused) isEvent_Kind() {}
 
 func (*Event_Worked) isEvent_Kind() {}
 
+func (*Event_Crowded) isEvent_Kind() {}
+
 func (*Event_ElectorateSet) isEvent_Kind() {}
+
+// Crowded shows gateways that a shard's closed jobs have more time. Over half of them have said, from one time until another,
+// that its voters wait for room. While that lasts it is logged again every 3 s.
+type Crowded struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	FromMs        int64                  `protobuf:"varint,2,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	UntilMs       int64                  `protobuf:"varint,3,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Crowded) Reset() {
+	*x = Crowded{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Crowded) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Crowded) ProtoMessage() {}
+
+func (x *Crowded) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Crowded.ProtoReflect.Descriptor instead.
+func (*Crowded) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *Crowded) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Crowded) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *Crowded) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
 
 // Worked names the dealings and shares that one entry took from a shard's boxes, which owe and delete by
 // these leaves alone. It comes before the milestones that they bring about, and is none itself.
@@ -4266,7 +4344,7 @@ type Worked struct {
 
 func (x *Worked) Reset() {
 	*x = Worked{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4278,7 +4356,7 @@ func (x *Worked) String() string {
 func (*Worked) ProtoMessage() {}
 
 func (x *Worked) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4291,7 +4369,7 @@ func (x *Worked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worked.ProtoReflect.Descriptor instead.
 func (*Worked) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{37}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Worked) GetTimeMs() int64 {
@@ -4335,7 +4413,7 @@ type Charge struct {
 
 func (x *Charge) Reset() {
 	*x = Charge{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4347,7 +4425,7 @@ func (x *Charge) String() string {
 func (*Charge) ProtoMessage() {}
 
 func (x *Charge) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4360,7 +4438,7 @@ func (x *Charge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charge.ProtoReflect.Descriptor instead.
 func (*Charge) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{38}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Charge) GetAccount() []byte {
@@ -4398,7 +4476,7 @@ type Amendment struct {
 
 func (x *Amendment) Reset() {
 	*x = Amendment{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[39]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4410,7 +4488,7 @@ func (x *Amendment) String() string {
 func (*Amendment) ProtoMessage() {}
 
 func (x *Amendment) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[39]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4423,7 +4501,7 @@ func (x *Amendment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amendment.ProtoReflect.Descriptor instead.
 func (*Amendment) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{39}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Amendment) GetNumber() uint64 {
@@ -4458,7 +4536,7 @@ type Edition struct {
 
 func (x *Edition) Reset() {
 	*x = Edition{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[40]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4470,7 +4548,7 @@ func (x *Edition) String() string {
 func (*Edition) ProtoMessage() {}
 
 func (x *Edition) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[40]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4483,7 +4561,7 @@ func (x *Edition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edition.ProtoReflect.Descriptor instead.
 func (*Edition) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{40}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Edition) GetTimeMs() int64 {
@@ -4512,7 +4590,7 @@ type SetAside struct {
 
 func (x *SetAside) Reset() {
 	*x = SetAside{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[41]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4524,7 +4602,7 @@ func (x *SetAside) String() string {
 func (*SetAside) ProtoMessage() {}
 
 func (x *SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[41]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4537,7 +4615,7 @@ func (x *SetAside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAside.ProtoReflect.Descriptor instead.
 func (*SetAside) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{41}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SetAside) GetOperator() []byte {
@@ -4571,7 +4649,7 @@ type Signed struct {
 
 func (x *Signed) Reset() {
 	*x = Signed{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[42]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4583,7 +4661,7 @@ func (x *Signed) String() string {
 func (*Signed) ProtoMessage() {}
 
 func (x *Signed) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[42]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4596,7 +4674,7 @@ func (x *Signed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signed.ProtoReflect.Descriptor instead.
 func (*Signed) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{42}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Signed) GetNonce() []byte {
@@ -4655,7 +4733,7 @@ type Transferred struct {
 
 func (x *Transferred) Reset() {
 	*x = Transferred{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[43]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4667,7 +4745,7 @@ func (x *Transferred) String() string {
 func (*Transferred) ProtoMessage() {}
 
 func (x *Transferred) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[43]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4680,7 +4758,7 @@ func (x *Transferred) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transferred.ProtoReflect.Descriptor instead.
 func (*Transferred) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{43}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Transferred) GetFrom() []byte {
@@ -4755,7 +4833,7 @@ type Operator struct {
 
 func (x *Operator) Reset() {
 	*x = Operator{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[44]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4767,7 +4845,7 @@ func (x *Operator) String() string {
 func (*Operator) ProtoMessage() {}
 
 func (x *Operator) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[44]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4780,7 +4858,7 @@ func (x *Operator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operator.ProtoReflect.Descriptor instead.
 func (*Operator) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{44}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Operator) GetIdentity() []byte {
@@ -4952,7 +5030,7 @@ type Keeper struct {
 
 func (x *Keeper) Reset() {
 	*x = Keeper{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[45]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4964,7 +5042,7 @@ func (x *Keeper) String() string {
 func (*Keeper) ProtoMessage() {}
 
 func (x *Keeper) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[45]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4977,7 +5055,7 @@ func (x *Keeper) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keeper.ProtoReflect.Descriptor instead.
 func (*Keeper) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{45}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Keeper) GetSeat() uint32 {
@@ -5020,7 +5098,7 @@ type Custody struct {
 
 func (x *Custody) Reset() {
 	*x = Custody{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[46]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5032,7 +5110,7 @@ func (x *Custody) String() string {
 func (*Custody) ProtoMessage() {}
 
 func (x *Custody) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[46]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5045,7 +5123,7 @@ func (x *Custody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Custody.ProtoReflect.Descriptor instead.
 func (*Custody) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{46}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Custody) GetJob() uint64 {
@@ -5080,7 +5158,7 @@ type Relieved struct {
 
 func (x *Relieved) Reset() {
 	*x = Relieved{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[47]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5092,7 +5170,7 @@ func (x *Relieved) String() string {
 func (*Relieved) ProtoMessage() {}
 
 func (x *Relieved) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[47]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5105,7 +5183,7 @@ func (x *Relieved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relieved.ProtoReflect.Descriptor instead.
 func (*Relieved) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{47}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Relieved) GetOperator() []byte {
@@ -5133,7 +5211,7 @@ type LogHead struct {
 
 func (x *LogHead) Reset() {
 	*x = LogHead{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[48]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5145,7 +5223,7 @@ func (x *LogHead) String() string {
 func (*LogHead) ProtoMessage() {}
 
 func (x *LogHead) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[48]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5158,7 +5236,7 @@ func (x *LogHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHead.ProtoReflect.Descriptor instead.
 func (*LogHead) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{48}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LogHead) GetSize() uint64 {
@@ -5187,7 +5265,7 @@ type LogProof struct {
 
 func (x *LogProof) Reset() {
 	*x = LogProof{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[49]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5199,7 +5277,7 @@ func (x *LogProof) String() string {
 func (*LogProof) ProtoMessage() {}
 
 func (x *LogProof) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[49]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5212,7 +5290,7 @@ func (x *LogProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProof.ProtoReflect.Descriptor instead.
 func (*LogProof) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{49}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *LogProof) GetCheckpoint() string {
@@ -5250,7 +5328,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[50]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5262,7 +5340,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[50]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5275,7 +5353,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{50}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Receipt) GetJob() uint64 {
@@ -5338,7 +5416,7 @@ type Electorate_Limit struct {
 
 func (x *Electorate_Limit) Reset() {
 	*x = Electorate_Limit{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[51]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5350,7 +5428,7 @@ func (x *Electorate_Limit) String() string {
 func (*Electorate_Limit) ProtoMessage() {}
 
 func (x *Electorate_Limit) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[51]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5396,7 +5474,7 @@ type Question_Category struct {
 
 func (x *Question_Category) Reset() {
 	*x = Question_Category{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[52]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5408,7 +5486,7 @@ func (x *Question_Category) String() string {
 func (*Question_Category) ProtoMessage() {}
 
 func (x *Question_Category) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[52]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5470,7 +5548,7 @@ type Question_Majority struct {
 
 func (x *Question_Majority) Reset() {
 	*x = Question_Majority{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[53]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5482,7 +5560,7 @@ func (x *Question_Majority) String() string {
 func (*Question_Majority) ProtoMessage() {}
 
 func (x *Question_Majority) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[53]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5524,7 +5602,7 @@ type Question_Base struct {
 
 func (x *Question_Base) Reset() {
 	*x = Question_Base{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[54]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5536,7 +5614,7 @@ func (x *Question_Base) String() string {
 func (*Question_Base) ProtoMessage() {}
 
 func (x *Question_Base) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[54]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5578,7 +5656,7 @@ type Details_Option struct {
 
 func (x *Details_Option) Reset() {
 	*x = Details_Option{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[55]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5590,7 +5668,7 @@ func (x *Details_Option) String() string {
 func (*Details_Option) ProtoMessage() {}
 
 func (x *Details_Option) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[55]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5645,7 +5723,7 @@ type Registry_Entry struct {
 
 func (x *Registry_Entry) Reset() {
 	*x = Registry_Entry{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[56]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5657,7 +5735,7 @@ func (x *Registry_Entry) String() string {
 func (*Registry_Entry) ProtoMessage() {}
 
 func (x *Registry_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[56]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5709,7 +5787,7 @@ type Certificate_Entry struct {
 
 func (x *Certificate_Entry) Reset() {
 	*x = Certificate_Entry{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[57]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5721,7 +5799,7 @@ func (x *Certificate_Entry) String() string {
 func (*Certificate_Entry) ProtoMessage() {}
 
 func (x *Certificate_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[57]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5782,7 +5860,7 @@ type Certificate_Signature struct {
 
 func (x *Certificate_Signature) Reset() {
 	*x = Certificate_Signature{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[58]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5794,7 +5872,7 @@ func (x *Certificate_Signature) String() string {
 func (*Certificate_Signature) ProtoMessage() {}
 
 func (x *Certificate_Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[58]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5834,7 +5912,7 @@ type Freed_Anchored struct {
 
 func (x *Freed_Anchored) Reset() {
 	*x = Freed_Anchored{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[59]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5846,7 +5924,7 @@ func (x *Freed_Anchored) String() string {
 func (*Freed_Anchored) ProtoMessage() {}
 
 func (x *Freed_Anchored) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[59]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5886,7 +5964,7 @@ type Payment_Payout struct {
 
 func (x *Payment_Payout) Reset() {
 	*x = Payment_Payout{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[60]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5898,7 +5976,7 @@ func (x *Payment_Payout) String() string {
 func (*Payment_Payout) ProtoMessage() {}
 
 func (x *Payment_Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[60]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5943,7 +6021,7 @@ type Worked_Piece struct {
 
 func (x *Worked_Piece) Reset() {
 	*x = Worked_Piece{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[61]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5955,7 +6033,7 @@ func (x *Worked_Piece) String() string {
 func (*Worked_Piece) ProtoMessage() {}
 
 func (x *Worked_Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[61]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5968,7 +6046,7 @@ func (x *Worked_Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worked_Piece.ProtoReflect.Descriptor instead.
 func (*Worked_Piece) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{37, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{38, 0}
 }
 
 func (x *Worked_Piece) GetJob() uint64 {
@@ -6017,7 +6095,7 @@ type Amendment_Signature struct {
 
 func (x *Amendment_Signature) Reset() {
 	*x = Amendment_Signature{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[62]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6029,7 +6107,7 @@ func (x *Amendment_Signature) String() string {
 func (*Amendment_Signature) ProtoMessage() {}
 
 func (x *Amendment_Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[62]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6042,7 +6120,7 @@ func (x *Amendment_Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amendment_Signature.ProtoReflect.Descriptor instead.
 func (*Amendment_Signature) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{39, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{40, 0}
 }
 
 func (x *Amendment_Signature) GetReplica() uint32 {
@@ -6072,7 +6150,7 @@ type LogProof_Leaf struct {
 
 func (x *LogProof_Leaf) Reset() {
 	*x = LogProof_Leaf{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[63]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6084,7 +6162,7 @@ func (x *LogProof_Leaf) String() string {
 func (*LogProof_Leaf) ProtoMessage() {}
 
 func (x *LogProof_Leaf) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[63]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6097,7 +6175,7 @@ func (x *LogProof_Leaf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProof_Leaf.ProtoReflect.Descriptor instead.
 func (*LogProof_Leaf) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{49, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{50, 0}
 }
 
 func (x *LogProof_Leaf) GetIndex() uint64 {
@@ -6487,7 +6565,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x06refund\x18\x02 \x01(\x04R\x06refund\x1a:\n" +
 	"\x06Payout\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\fR\aaccount\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xbe\x0e\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xf4\x0e\n" +
 	"\x05Event\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x129\n" +
 	"\trequested\x18\x02 \x01(\v2\x19.quorumglass.v1.RequestedH\x00R\trequested\x12-\n" +
@@ -6520,7 +6598,8 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\froll_changed\x18h \x01(\v2\x1b.quorumglass.v1.RollChangedH\x00R\vrollChanged\x12'\n" +
 	"\x03era\x18i \x01(\v2\x13.quorumglass.v1.EraH\x00R\x03era\x124\n" +
 	"\arefused\x18\xc8\x01 \x01(\v2\x17.quorumglass.v1.RefusedH\x00R\arefused\x121\n" +
-	"\x06worked\x18\xad\x02 \x01(\v2\x16.quorumglass.v1.WorkedH\x00R\x06worked\x12G\n" +
+	"\x06worked\x18\xad\x02 \x01(\v2\x16.quorumglass.v1.WorkedH\x00R\x06worked\x124\n" +
+	"\acrowded\x18\xb0\x02 \x01(\v2\x17.quorumglass.v1.CrowdedH\x00R\acrowded\x12G\n" +
 	"\x0eelectorate_set\x18\xae\x02 \x01(\v2\x1d.quorumglass.v1.ElectorateSetH\x00R\relectorateSet\x12.\n" +
 	"\x06charge\x185 \x01(\v2\x16.quorumglass.v1.ChargeR\x06charge\x12.\n" +
 	"\x06signed\x18\x1e \x03(\v2\x16.quorumglass.v1.SignedR\x06signed\x12%\n" +
@@ -6528,7 +6607,11 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\vjob_edition\x18\xac\x02 \x01(\rR\n" +
 	"jobEdition\x12(\n" +
 	"\x0fgateways_served\x18\xaf\x02 \x01(\rR\x0egatewaysServedB\x06\n" +
-	"\x04kind\"\xda\x02\n" +
+	"\x04kind\"S\n" +
+	"\aCrowded\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
+	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x19\n" +
+	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\"\xda\x02\n" +
 	"\x06Worked\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x18\n" +
@@ -6671,7 +6754,7 @@ func file_quorumglass_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_quorumglass_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_quorumglass_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
+var file_quorumglass_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_quorumglass_v1_records_proto_goTypes = []any{
 	(Stage)(0),                    // 0: quorumglass.v1.Stage
 	(Failure)(0),                  // 1: quorumglass.v1.Failure
@@ -6716,41 +6799,42 @@ var file_quorumglass_v1_records_proto_goTypes = []any{
 	(*Unlocked)(nil),              // 40: quorumglass.v1.Unlocked
 	(*Payment)(nil),               // 41: quorumglass.v1.Payment
 	(*Event)(nil),                 // 42: quorumglass.v1.Event
-	(*Worked)(nil),                // 43: quorumglass.v1.Worked
-	(*Charge)(nil),                // 44: quorumglass.v1.Charge
-	(*Amendment)(nil),             // 45: quorumglass.v1.Amendment
-	(*Edition)(nil),               // 46: quorumglass.v1.Edition
-	(*SetAside)(nil),              // 47: quorumglass.v1.SetAside
-	(*Signed)(nil),                // 48: quorumglass.v1.Signed
-	(*Transferred)(nil),           // 49: quorumglass.v1.Transferred
-	(*Operator)(nil),              // 50: quorumglass.v1.Operator
-	(*Keeper)(nil),                // 51: quorumglass.v1.Keeper
-	(*Custody)(nil),               // 52: quorumglass.v1.Custody
-	(*Relieved)(nil),              // 53: quorumglass.v1.Relieved
-	(*LogHead)(nil),               // 54: quorumglass.v1.LogHead
-	(*LogProof)(nil),              // 55: quorumglass.v1.LogProof
-	(*Receipt)(nil),               // 56: quorumglass.v1.Receipt
-	(*Electorate_Limit)(nil),      // 57: quorumglass.v1.Electorate.Limit
-	(*Question_Category)(nil),     // 58: quorumglass.v1.Question.Category
-	(*Question_Majority)(nil),     // 59: quorumglass.v1.Question.Majority
-	(*Question_Base)(nil),         // 60: quorumglass.v1.Question.Base
-	(*Details_Option)(nil),        // 61: quorumglass.v1.Details.Option
-	(*Registry_Entry)(nil),        // 62: quorumglass.v1.Registry.Entry
-	(*Certificate_Entry)(nil),     // 63: quorumglass.v1.Certificate.Entry
-	(*Certificate_Signature)(nil), // 64: quorumglass.v1.Certificate.Signature
-	(*Freed_Anchored)(nil),        // 65: quorumglass.v1.Freed.Anchored
-	(*Payment_Payout)(nil),        // 66: quorumglass.v1.Payment.Payout
-	(*Worked_Piece)(nil),          // 67: quorumglass.v1.Worked.Piece
-	(*Amendment_Signature)(nil),   // 68: quorumglass.v1.Amendment.Signature
-	(*LogProof_Leaf)(nil),         // 69: quorumglass.v1.LogProof.Leaf
-	(*Breakdown)(nil),             // 70: quorumglass.v1.Breakdown
-	(*Trouble)(nil),               // 71: quorumglass.v1.Trouble
-	(*Bundled)(nil),               // 72: quorumglass.v1.Bundled
-	(*RollMade)(nil),              // 73: quorumglass.v1.RollMade
-	(*RollChanged)(nil),           // 74: quorumglass.v1.RollChanged
-	(*Era)(nil),                   // 75: quorumglass.v1.Era
-	(*Refused)(nil),               // 76: quorumglass.v1.Refused
-	(*RowProof)(nil),              // 77: quorumglass.v1.RowProof
+	(*Crowded)(nil),               // 43: quorumglass.v1.Crowded
+	(*Worked)(nil),                // 44: quorumglass.v1.Worked
+	(*Charge)(nil),                // 45: quorumglass.v1.Charge
+	(*Amendment)(nil),             // 46: quorumglass.v1.Amendment
+	(*Edition)(nil),               // 47: quorumglass.v1.Edition
+	(*SetAside)(nil),              // 48: quorumglass.v1.SetAside
+	(*Signed)(nil),                // 49: quorumglass.v1.Signed
+	(*Transferred)(nil),           // 50: quorumglass.v1.Transferred
+	(*Operator)(nil),              // 51: quorumglass.v1.Operator
+	(*Keeper)(nil),                // 52: quorumglass.v1.Keeper
+	(*Custody)(nil),               // 53: quorumglass.v1.Custody
+	(*Relieved)(nil),              // 54: quorumglass.v1.Relieved
+	(*LogHead)(nil),               // 55: quorumglass.v1.LogHead
+	(*LogProof)(nil),              // 56: quorumglass.v1.LogProof
+	(*Receipt)(nil),               // 57: quorumglass.v1.Receipt
+	(*Electorate_Limit)(nil),      // 58: quorumglass.v1.Electorate.Limit
+	(*Question_Category)(nil),     // 59: quorumglass.v1.Question.Category
+	(*Question_Majority)(nil),     // 60: quorumglass.v1.Question.Majority
+	(*Question_Base)(nil),         // 61: quorumglass.v1.Question.Base
+	(*Details_Option)(nil),        // 62: quorumglass.v1.Details.Option
+	(*Registry_Entry)(nil),        // 63: quorumglass.v1.Registry.Entry
+	(*Certificate_Entry)(nil),     // 64: quorumglass.v1.Certificate.Entry
+	(*Certificate_Signature)(nil), // 65: quorumglass.v1.Certificate.Signature
+	(*Freed_Anchored)(nil),        // 66: quorumglass.v1.Freed.Anchored
+	(*Payment_Payout)(nil),        // 67: quorumglass.v1.Payment.Payout
+	(*Worked_Piece)(nil),          // 68: quorumglass.v1.Worked.Piece
+	(*Amendment_Signature)(nil),   // 69: quorumglass.v1.Amendment.Signature
+	(*LogProof_Leaf)(nil),         // 70: quorumglass.v1.LogProof.Leaf
+	(*Breakdown)(nil),             // 71: quorumglass.v1.Breakdown
+	(*Trouble)(nil),               // 72: quorumglass.v1.Trouble
+	(*Bundled)(nil),               // 73: quorumglass.v1.Bundled
+	(*RollMade)(nil),              // 74: quorumglass.v1.RollMade
+	(*RollChanged)(nil),           // 75: quorumglass.v1.RollChanged
+	(*Era)(nil),                   // 76: quorumglass.v1.Era
+	(*Refused)(nil),               // 77: quorumglass.v1.Refused
+	(*RowProof)(nil),              // 78: quorumglass.v1.RowProof
 }
 var file_quorumglass_v1_records_proto_depIdxs = []int32{
 	0,  // 0: quorumglass.v1.Job.stage:type_name -> quorumglass.v1.Stage
@@ -6766,7 +6850,7 @@ var file_quorumglass_v1_records_proto_depIdxs = []int32{
 	35, // 10: quorumglass.v1.Job.anchors:type_name -> quorumglass.v1.Anchor
 	32, // 11: quorumglass.v1.Job.sealed:type_name -> quorumglass.v1.Sealed
 	7,  // 12: quorumglass.v1.Job.roll:type_name -> quorumglass.v1.Roll
-	48, // 13: quorumglass.v1.Job.signed:type_name -> quorumglass.v1.Signed
+	49, // 13: quorumglass.v1.Job.signed:type_name -> quorumglass.v1.Signed
 	29, // 14: quorumglass.v1.Job.holds:type_name -> quorumglass.v1.Hold
 	31, // 15: quorumglass.v1.Job.moves:type_name -> quorumglass.v1.Moved
 	40, // 16: quorumglass.v1.Job.unlocked:type_name -> quorumglass.v1.Unlocked
@@ -6774,38 +6858,38 @@ var file_quorumglass_v1_records_proto_depIdxs = []int32{
 	11, // 18: quorumglass.v1.Roll.electorate:type_name -> quorumglass.v1.ElectorateSet
 	12, // 19: quorumglass.v1.JobSpec.questions:type_name -> quorumglass.v1.Question
 	8,  // 20: quorumglass.v1.JobSpec.gateways:type_name -> quorumglass.v1.Gateway
-	70, // 21: quorumglass.v1.JobSpec.breakdowns:type_name -> quorumglass.v1.Breakdown
+	71, // 21: quorumglass.v1.JobSpec.breakdowns:type_name -> quorumglass.v1.Breakdown
 	10, // 22: quorumglass.v1.JobSpec.electorate:type_name -> quorumglass.v1.Electorate
-	57, // 23: quorumglass.v1.Electorate.limits:type_name -> quorumglass.v1.Electorate.Limit
+	58, // 23: quorumglass.v1.Electorate.limits:type_name -> quorumglass.v1.Electorate.Limit
 	2,  // 24: quorumglass.v1.Question.kind:type_name -> quorumglass.v1.Question.Kind
-	58, // 25: quorumglass.v1.Question.categories:type_name -> quorumglass.v1.Question.Category
-	59, // 26: quorumglass.v1.Question.majority:type_name -> quorumglass.v1.Question.Majority
+	59, // 25: quorumglass.v1.Question.categories:type_name -> quorumglass.v1.Question.Category
+	60, // 26: quorumglass.v1.Question.majority:type_name -> quorumglass.v1.Question.Majority
 	3,  // 27: quorumglass.v1.Question.rule:type_name -> quorumglass.v1.Question.Rule
-	60, // 28: quorumglass.v1.Question.base:type_name -> quorumglass.v1.Question.Base
-	61, // 29: quorumglass.v1.Details.options:type_name -> quorumglass.v1.Details.Option
+	61, // 28: quorumglass.v1.Question.base:type_name -> quorumglass.v1.Question.Base
+	62, // 29: quorumglass.v1.Details.options:type_name -> quorumglass.v1.Details.Option
 	9,  // 30: quorumglass.v1.Requested.spec:type_name -> quorumglass.v1.JobSpec
 	8,  // 31: quorumglass.v1.Requested.gateways:type_name -> quorumglass.v1.Gateway
-	62, // 32: quorumglass.v1.Registry.entries:type_name -> quorumglass.v1.Registry.Entry
+	63, // 32: quorumglass.v1.Registry.entries:type_name -> quorumglass.v1.Registry.Entry
 	17, // 33: quorumglass.v1.Drawn.beacon:type_name -> quorumglass.v1.Beacon
 	18, // 34: quorumglass.v1.Drawn.committee:type_name -> quorumglass.v1.Member
 	19, // 35: quorumglass.v1.Member.key:type_name -> quorumglass.v1.EpochKey
 	20, // 36: quorumglass.v1.Keyed.dealings:type_name -> quorumglass.v1.Dealing
-	63, // 37: quorumglass.v1.Certificate.entries:type_name -> quorumglass.v1.Certificate.Entry
-	64, // 38: quorumglass.v1.Certificate.signatures:type_name -> quorumglass.v1.Certificate.Signature
+	64, // 37: quorumglass.v1.Certificate.entries:type_name -> quorumglass.v1.Certificate.Entry
+	65, // 38: quorumglass.v1.Certificate.signatures:type_name -> quorumglass.v1.Certificate.Signature
 	23, // 39: quorumglass.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
 	27, // 40: quorumglass.v1.Hold.release:type_name -> quorumglass.v1.Release
 	28, // 41: quorumglass.v1.Hold.lapses:type_name -> quorumglass.v1.Lapse
 	27, // 42: quorumglass.v1.Hold.report:type_name -> quorumglass.v1.Release
 	29, // 43: quorumglass.v1.Sealed.holds:type_name -> quorumglass.v1.Hold
 	22, // 44: quorumglass.v1.Sealed.turnout:type_name -> quorumglass.v1.Turnout
-	71, // 45: quorumglass.v1.Sealed.troubles:type_name -> quorumglass.v1.Trouble
+	72, // 45: quorumglass.v1.Sealed.troubles:type_name -> quorumglass.v1.Trouble
 	22, // 46: quorumglass.v1.Closed.turnout:type_name -> quorumglass.v1.Turnout
-	65, // 47: quorumglass.v1.Freed.anchors:type_name -> quorumglass.v1.Freed.Anchored
+	66, // 47: quorumglass.v1.Freed.anchors:type_name -> quorumglass.v1.Freed.Anchored
 	1,  // 48: quorumglass.v1.Final.failure:type_name -> quorumglass.v1.Failure
 	38, // 49: quorumglass.v1.Final.shares:type_name -> quorumglass.v1.Share
 	22, // 50: quorumglass.v1.Final.turnout:type_name -> quorumglass.v1.Turnout
 	7,  // 51: quorumglass.v1.Final.roll:type_name -> quorumglass.v1.Roll
-	66, // 52: quorumglass.v1.Payment.payouts:type_name -> quorumglass.v1.Payment.Payout
+	67, // 52: quorumglass.v1.Payment.payouts:type_name -> quorumglass.v1.Payment.Payout
 	14, // 53: quorumglass.v1.Event.requested:type_name -> quorumglass.v1.Requested
 	16, // 54: quorumglass.v1.Event.drawn:type_name -> quorumglass.v1.Drawn
 	21, // 55: quorumglass.v1.Event.keyed:type_name -> quorumglass.v1.Keyed
@@ -6822,37 +6906,38 @@ var file_quorumglass_v1_records_proto_depIdxs = []int32{
 	40, // 66: quorumglass.v1.Event.unlocked:type_name -> quorumglass.v1.Unlocked
 	30, // 67: quorumglass.v1.Event.carried:type_name -> quorumglass.v1.Carried
 	37, // 68: quorumglass.v1.Event.freed:type_name -> quorumglass.v1.Freed
-	49, // 69: quorumglass.v1.Event.transferred:type_name -> quorumglass.v1.Transferred
-	50, // 70: quorumglass.v1.Event.operator:type_name -> quorumglass.v1.Operator
-	52, // 71: quorumglass.v1.Event.custody:type_name -> quorumglass.v1.Custody
-	53, // 72: quorumglass.v1.Event.relieved:type_name -> quorumglass.v1.Relieved
-	45, // 73: quorumglass.v1.Event.amended:type_name -> quorumglass.v1.Amendment
-	46, // 74: quorumglass.v1.Event.edition:type_name -> quorumglass.v1.Edition
-	47, // 75: quorumglass.v1.Event.set_aside:type_name -> quorumglass.v1.SetAside
-	72, // 76: quorumglass.v1.Event.bundled:type_name -> quorumglass.v1.Bundled
-	73, // 77: quorumglass.v1.Event.roll_made:type_name -> quorumglass.v1.RollMade
-	74, // 78: quorumglass.v1.Event.roll_changed:type_name -> quorumglass.v1.RollChanged
-	75, // 79: quorumglass.v1.Event.era:type_name -> quorumglass.v1.Era
-	76, // 80: quorumglass.v1.Event.refused:type_name -> quorumglass.v1.Refused
-	43, // 81: quorumglass.v1.Event.worked:type_name -> quorumglass.v1.Worked
-	11, // 82: quorumglass.v1.Event.electorate_set:type_name -> quorumglass.v1.ElectorateSet
-	44, // 83: quorumglass.v1.Event.charge:type_name -> quorumglass.v1.Charge
-	48, // 84: quorumglass.v1.Event.signed:type_name -> quorumglass.v1.Signed
-	67, // 85: quorumglass.v1.Worked.pieces:type_name -> quorumglass.v1.Worked.Piece
-	68, // 86: quorumglass.v1.Amendment.signatures:type_name -> quorumglass.v1.Amendment.Signature
-	19, // 87: quorumglass.v1.Operator.key:type_name -> quorumglass.v1.EpochKey
-	48, // 88: quorumglass.v1.Operator.key_signed:type_name -> quorumglass.v1.Signed
-	69, // 89: quorumglass.v1.LogProof.leaves:type_name -> quorumglass.v1.LogProof.Leaf
-	55, // 90: quorumglass.v1.Receipt.proof:type_name -> quorumglass.v1.LogProof
-	77, // 91: quorumglass.v1.Receipt.row:type_name -> quorumglass.v1.RowProof
-	55, // 92: quorumglass.v1.Receipt.eras:type_name -> quorumglass.v1.LogProof
-	4,  // 93: quorumglass.v1.Question.Base.of:type_name -> quorumglass.v1.Question.Base.Of
-	5,  // 94: quorumglass.v1.Worked.Piece.kind:type_name -> quorumglass.v1.Worked.Kind
-	95, // [95:95] is the sub-list for method output_type
-	95, // [95:95] is the sub-list for method input_type
-	95, // [95:95] is the sub-list for extension type_name
-	95, // [95:95] is the sub-list for extension extendee
-	0,  // [0:95] is the sub-list for field type_name
+	50, // 69: quorumglass.v1.Event.transferred:type_name -> quorumglass.v1.Transferred
+	51, // 70: quorumglass.v1.Event.operator:type_name -> quorumglass.v1.Operator
+	53, // 71: quorumglass.v1.Event.custody:type_name -> quorumglass.v1.Custody
+	54, // 72: quorumglass.v1.Event.relieved:type_name -> quorumglass.v1.Relieved
+	46, // 73: quorumglass.v1.Event.amended:type_name -> quorumglass.v1.Amendment
+	47, // 74: quorumglass.v1.Event.edition:type_name -> quorumglass.v1.Edition
+	48, // 75: quorumglass.v1.Event.set_aside:type_name -> quorumglass.v1.SetAside
+	73, // 76: quorumglass.v1.Event.bundled:type_name -> quorumglass.v1.Bundled
+	74, // 77: quorumglass.v1.Event.roll_made:type_name -> quorumglass.v1.RollMade
+	75, // 78: quorumglass.v1.Event.roll_changed:type_name -> quorumglass.v1.RollChanged
+	76, // 79: quorumglass.v1.Event.era:type_name -> quorumglass.v1.Era
+	77, // 80: quorumglass.v1.Event.refused:type_name -> quorumglass.v1.Refused
+	44, // 81: quorumglass.v1.Event.worked:type_name -> quorumglass.v1.Worked
+	43, // 82: quorumglass.v1.Event.crowded:type_name -> quorumglass.v1.Crowded
+	11, // 83: quorumglass.v1.Event.electorate_set:type_name -> quorumglass.v1.ElectorateSet
+	45, // 84: quorumglass.v1.Event.charge:type_name -> quorumglass.v1.Charge
+	49, // 85: quorumglass.v1.Event.signed:type_name -> quorumglass.v1.Signed
+	68, // 86: quorumglass.v1.Worked.pieces:type_name -> quorumglass.v1.Worked.Piece
+	69, // 87: quorumglass.v1.Amendment.signatures:type_name -> quorumglass.v1.Amendment.Signature
+	19, // 88: quorumglass.v1.Operator.key:type_name -> quorumglass.v1.EpochKey
+	49, // 89: quorumglass.v1.Operator.key_signed:type_name -> quorumglass.v1.Signed
+	70, // 90: quorumglass.v1.LogProof.leaves:type_name -> quorumglass.v1.LogProof.Leaf
+	56, // 91: quorumglass.v1.Receipt.proof:type_name -> quorumglass.v1.LogProof
+	78, // 92: quorumglass.v1.Receipt.row:type_name -> quorumglass.v1.RowProof
+	56, // 93: quorumglass.v1.Receipt.eras:type_name -> quorumglass.v1.LogProof
+	4,  // 94: quorumglass.v1.Question.Base.of:type_name -> quorumglass.v1.Question.Base.Of
+	5,  // 95: quorumglass.v1.Worked.Piece.kind:type_name -> quorumglass.v1.Worked.Kind
+	96, // [96:96] is the sub-list for method output_type
+	96, // [96:96] is the sub-list for method input_type
+	96, // [96:96] is the sub-list for extension type_name
+	96, // [96:96] is the sub-list for extension extendee
+	0,  // [0:96] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_records_proto_init() }
@@ -6893,6 +6978,7 @@ func file_quorumglass_v1_records_proto_init() {
 		(*Event_Era)(nil),
 		(*Event_Refused)(nil),
 		(*Event_Worked)(nil),
+		(*Event_Crowded)(nil),
 		(*Event_ElectorateSet)(nil),
 	}
 	type x struct{}
@@ -6901,7 +6987,7 @@ func file_quorumglass_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_records_proto_rawDesc), len(file_quorumglass_v1_records_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   64,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -91,7 +91,7 @@ All three hold for any poll that is open in edition 5. Neither audit changes: th
    At first a witness had to have no trouble at all. Then one voter who closed a tab silenced an honest gateway, and left a liar as the only witness.
    Beats have those breaks already, so there is no new field. A run with 256 breaks is not believed, since it joins breaks and so may hide a time in which the URL worked. The result still warns.
    On real nodes with one of two gateways dead, the seal came within a second of the close, where one whose gateway had just died waited 27 s.
-3. **G stops while over half of the listed gateways say that the shard is crowded,** for at most an hour or a quarter of the window, and never for a poll with gateways of its own. No gateway says so yet.
+3. **G stops while over half of the listed gateways say that the shard is crowded,** for at most an hour or a quarter of the window, and never for a poll with gateways of its own. [The gateways' side](gateways-in-edition-5.md) adds a leaf that shows it.
 
 A seal that has troubles also has, beside it in its leaf, the number of listed gateways that had none. With that a warning can say that the others served, which no output does yet.
 
@@ -110,7 +110,7 @@ One entry seals at most 2,000 polls before their last moment, those with the ear
 A sorted list with running sums would be shorter, but is still linear when closes differ. A tree over all milliseconds, kept in a map, would take some 80 MB. Neither was built.
 
 **A shard that is out** got three of six new polls, which were charged and took no vote. The rules now pass over one that every live gateway names in `shards_out`, and refuse unpaid if that leaves none.
-That needs no new field, but gateways name only shards with a poll that is closed and unsealed so far, so real nodes still sold six polls of six into a dead one. A mark for "I have looked at every shard" was rejected: beside gateways of 3.1, one liar could then stop all sales.
+That needs no new field, once gateways [try every shard that is for sale](gateways-in-edition-5.md). A mark for "I have looked at every shard" was rejected: beside gateways of 3.1, one liar could then stop all sales.
 
 **The price.** The charge doubled with every 500 open polls, and so forty times for 20,000. It now goes by the open polls for each open shard. The last of 20,000 then costs four times the first on 16 shards,
 and 32 times on eight, where `doubling-polls` must be 626 or more to keep it under ten. A new setting was rejected, since 3.1 refuses a genesis that has one. Shards that are out still count, or a quote would change with each fault.
@@ -153,12 +153,10 @@ The rules refuse `draw_window_ms`, `electorate`, `base`, `SetElectorate` and ver
 - **Decide whether the seal's second rule may narrow a promise.** Take two gateways. An honest one loses the ledger 33 s before the close, and goes on giving tickets. The other lies that its URL is dead.
   In edition 4 those voters are counted if it is back within D. In edition 5 the seal comes at the close, and only warns. Asking for two witnesses would keep the promise, and cost a network of two gateways the rule.
 - Take only a command's one encoding, or the next edition must [hide its fields](bugs/padded-command-parts-the-builds.md) as this one does.
-- Have the gateway tell the ledger of a voter whom it refuses as `OverWeight` on a stub, or a restart still loses that warning. The ledger's count is of rows, so it has repeats, and keeps a voter who was later counted with a lower weight.
+- The ledger's count of `OverWeight` is of rows, so it has repeats, and keeps a voter who was later counted with a lower weight.
 - Let boxes pass over a `Worked` leaf with no piece. The leaf is logged before its first piece is added, and that can still fail.
 - Serve work.proto, and teach the replicas the index of work at boxes. Until then the retention would release blobs that were never kept.
 - Refuse attested dealings and shares as `Unavailable`, and delete the allowance in `State.unworked` for a shard that has never carried work. Its twin in `State.noteWorked` must go too, or the wait before a shard's first words is forgotten when they come.
   The leader's empty call each second must land with the first carrier. Without it a shard that has once carried work counts as idle from then on, and no member is ever named.
-- Teach `desk.timeLeft` the time that a crowd adds, or gateways will hurry voters for a last moment that has moved.
-- Have gateways name every shard that is out, and those that are crowded. They must send `shards_crowded` only once the edition has begun.
 - Have the leader send an entry at once while cleared polls are left over from the 2,000.
 - In the lab's checker, drop D from `sealDue` for the seal's first two rules, allow for the third in `sealsBy`, and accept a `Trouble` with no gateway.

@@ -33,6 +33,6 @@ These options were weighed by reading.
 | **The ledger adds a `Trouble` that names no gateway** | **Built, for edition 5.** It outlives the gateways, and says why. Tools of 3.1 warn of it as of any other |
 
 **What is left.** Before edition 5 the warning says "given up", and not why. It is lost if every gateway that saw the refusal restarts more than a minute before the close.
-In edition 5 that holds only for a voter whose ballot never reached the ledger.
+In edition 5 a gateway gives that refusal only once the ledger has counted one.
 
 **Tests.** `TestAResultWarnsOfAVoterWhomItsCapKeptOut` and `TestTheWarningOfTheCapOutlivesEveryGateway`. `TestBugRestartsLoseTheWarningOfTheCapInEdition4` is expected to fail.

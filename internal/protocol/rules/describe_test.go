@@ -98,6 +98,8 @@ func describeEvent(event *api.Event) string {
 			pieces = append(pieces, fmt.Sprintf("job %d's %s of member %d", piece.Job, strings.ToLower(api.ShortName(piece.Kind.String())), piece.Member))
 		}
 		return "boxes hold " + strings.Join(pieces, ", ")
+	case *api.Event_Crowded:
+		return fmt.Sprintf("shard %d has been crowded for %d ms", kind.Crowded.Shard, kind.Crowded.UntilMs-kind.Crowded.FromMs)
 	case *api.Event_Refused:
 		return fmt.Sprintf("rows refused for good: %d", len(kind.Refused.Revoked)+len(kind.Refused.OverWeight))
 	case *api.Event_Moved:

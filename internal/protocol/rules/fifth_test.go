@@ -185,6 +185,20 @@ func TestACrowdStopsGOnlyOnTheWordOfMostGateways(t *testing.T) {
 		if sealed := w.disk.job(1).Sealed; !sealed.GetCutShort() || sealed.TimeMs != w.at(c.want.Seconds()) || records.LoggedLastMoment(w.disk.job(1)) != sealed.TimeMs {
 			t.Errorf("%s: the seal is %v", name, sealed)
 		}
+		var logged []*api.Crowded
+		for _, event := range w.log {
+			if crowd := event.GetCrowded(); crowd != nil {
+				logged = append(logged, crowd)
+			}
+		}
+		for i, crowd := range logged {
+			if crowd.FromMs != logged[0].FromMs || crowd.UntilMs-crowd.FromMs != 3000*int64(i+1) {
+				t.Fatalf("%s: leaf %d of the crowd is %v", name, i, crowd)
+			}
+		}
+		if (len(logged) >= int(c.want/(3*time.Second))) != (len(c.crowded) == 2) {
+			t.Errorf("%s: the crowd has %d leaves", name, len(logged))
+		}
 	}
 }
 

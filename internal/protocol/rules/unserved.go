@@ -7,9 +7,10 @@ package rules
 import (
 	"math"
 	"slices"
-	"time"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 	"github.com/quorumglass/quorumglass/internal/protocol/spans"
 )
@@ -20,8 +21,6 @@ const (
 	maxShardSpans = 64
 	// stillOut ends the span of a shard that has not come back.
 	stillOut = math.MaxInt64
-	// mostCrowded bounds the time that a crowd adds to a job's wait for its voters.
-	mostCrowded = time.Hour
 )
 
 // editPast gives the state a new record, whose lists may be replaced until the entry ends.
@@ -72,7 +71,7 @@ func (s *State) editShard(shard uint32) *rulespb.Past_Shard {
 	for len(shards) <= int(shard) {
 		shards = append(shards, new(rulespb.Past_Shard))
 	}
-	shards[shard] = &rulespb.Past_Shard{Out: old.GetOut(), Crowded: old.GetCrowded(), WorkedMs: old.GetWorkedMs(), Idle: old.GetIdle()}
+	shards[shard] = &rulespb.Past_Shard{Out: old.GetOut(), Crowded: old.GetCrowded(), CrowdLoggedMs: old.GetCrowdLoggedMs(), WorkedMs: old.GetWorkedMs(), Idle: old.GetIdle()}
 	s.editPast().Shards = shards
 	return shards[shard]
 }
@@ -109,8 +108,21 @@ func (s *State) noteShards() {
 		if out := s.outagesOfShard(shard); goesOn(out) != (reports[shard] == live && (live > 0 || s.roster.away == s.roster.count)) {
 			s.editShard(shard).Out = s.toggled(out)
 		}
-		if crowded := s.pastOfShard(shard).GetCrowded(); s.edition >= FifthEdition && goesOn(crowded) != s.isCrowded(shard) {
-			s.editShard(shard).Crowded = s.toggled(crowded)
+		if s.edition >= FifthEdition {
+			s.noteCrowd(shard)
+		}
+	}
+}
+
+// noteCrowd begins or ends a shard's crowded time. One that lasts is logged, so that gateways need not hurry their voters.
+func (s *State) noteCrowd(shard uint32) {
+	past := s.pastOfShard(shard)
+	if crowded := past.GetCrowded(); goesOn(crowded) != s.isCrowded(shard) {
+		s.editShard(shard).Crowded = s.toggled(crowded)
+	} else if goesOn(crowded) {
+		if from := crowded[len(crowded)-1].FromMs; s.step.now-max(from, past.CrowdLoggedMs) >= intake.W.Milliseconds() {
+			s.editShard(shard).CrowdLoggedMs = s.step.now
+			s.log(&api.Event{Kind: &api.Event_Crowded{Crowded: &api.Crowded{Shard: shard, FromMs: from, UntilMs: s.step.now}}})
 		}
 	}
 }
@@ -130,16 +142,13 @@ func (s *State) isCrowded(shard uint32) bool {
 }
 
 // unservedSinceClose returns for how long a closed job could take no row, for want of the ledger or of its shard.
-// Time in which its voters waited for room counts too, up to a limit. A job's own gateways could backdate tickets meanwhile, so with those it does not.
+// Time in which its voters waited for room counts too, up to a limit.
 func (s *State) unservedSinceClose(j *openJob) int64 {
 	spec, closes, shard := j.record.Spec(), j.record.ClosesMs(), s.pastOfShard(j.record.Requested.Shard)
 	unserved := s.unserved().Since(closes).Union(spans.Set(shard.GetOut()).Since(closes))
 	ms := unserved.Inside(closes, s.step.now)
-	if len(spec.Gateways) > 0 {
-		return ms
-	}
 	orCrowded := unserved.Union(spans.Set(shard.GetCrowded()).Since(closes)).Inside(closes, s.step.now)
-	return min(orCrowded, ms+min(mostCrowded.Milliseconds(), spec.DecryptWindowMs/4))
+	return min(orCrowded, ms+records.MostCrowdedMs(spec))
 }
 
 // lostOf returns how much of a job's present window its members could not use.

@@ -3,15 +3,12 @@ package casting
 // The desk's logbook: what it is told, and what beats take from it.
 
 import (
-	"context"
-	"maps"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/awaited"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/logbook"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
@@ -19,17 +16,13 @@ import (
 // attest adds the evidence to a beat, or as much of it as the rules in force can take.
 func (d *desk) attest(beat *api.Beat) {
 	d.book.Advance(beat.TimeMs)
-	if d.attestedMs = d.book.UntilMs(); !d.env.edition.takesService() {
+	if d.attestedMs = d.book.UntilMs(); !d.env.edition.isAtLeast(genesis.ServiceEdition) {
 		// One beat that was taken is not enough, since its replica may drop it.
 		beat.Unreachable = d.book.Unreachable(d.toldMs)
 		return
 	}
 	beat.Service = d.book.Service()
-	for _, shard := range d.closedShards(0) {
-		if d.silentShards[shard] || d.failsStores(shard) {
-			beat.Service.ShardsOut = append(beat.Service.ShardsOut, shard)
-		}
-	}
+	beat.Service.ShardsOut, beat.Service.ShardsCrowded = d.troubledShards()
 }
 
 // hasEvidence reports whether that has come for which the last beat kept a poll from being cleared.
@@ -146,42 +139,5 @@ func (d *desk) mindDelay() {
 	if d.book.Delayed(delay) && time.Since(d.delayLogged) >= intake.V {
 		d.delayLogged = time.Now()
 		d.env.Log.Warn("this gateway is too busy to read its voters in time, so the results of polls that close now will warn; give it more processors, or add a gateway", "delay", delay)
-	}
-}
-
-// failsStores reports whether a shard has lately let ballots be dropped, and none has been counted since. A voter who waits uploads again well within V.
-func (d *desk) failsStores(shard uint32) bool { return time.Since(d.droppedAt[shard]) < intake.V }
-
-// closedShards returns those of the unsealed polls that have been closed for some time, in order.
-func (d *desk) closedShards(since time.Duration) []uint32 {
-	shards := map[uint32]bool{}
-	for _, id := range d.core.ClosedBy(d.nowMs() - since.Milliseconds()) {
-		shards[lineOf(d.env.follower.Known(id)).Shard] = true
-	}
-	return slices.Sorted(maps.Keys(shards))
-}
-
-// probeShards tries those of the polls whose seals are late, even with no voter. The seal keeps its patience only while all gateways find a shard out.
-func (p *Path) probeShards(ctx context.Context) {
-	d := p.desk
-	for sleep.For(ctx, p.env.Retry) == nil {
-		d.mu.Lock()
-		shards := d.closedShards(p.env.Retry)
-		maps.DeleteFunc(d.silentShards, func(shard uint32, _ bool) bool { return !slices.Contains(shards, shard) })
-		d.lacksSigners = d.lacksSigners && len(shards) > 0
-		d.mu.Unlock()
-		var probes sync.WaitGroup
-		if len(shards) > 0 {
-			probes.Go(func() { p.probeSigners(ctx) })
-		}
-		for _, shard := range shards {
-			probes.Go(func() {
-				silent := !p.bundler.InReach(ctx, shard)
-				d.mu.Lock()
-				defer d.mu.Unlock()
-				d.silentShards[shard] = silent
-			})
-		}
-		probes.Wait()
 	}
 }

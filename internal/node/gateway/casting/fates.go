@@ -17,6 +17,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/gateway/awaited"
 	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/cache"
@@ -239,11 +240,13 @@ func (f finder) findLimits(ctx context.Context, record *api.Job, voters []awaite
 	}
 	response, err := f.ledger.GetJob(ctx, &api.GetJobRequest{Id: record.Id})
 	census, turnout := records.NewCensus(spec), response.GetJob().GetTurnout()
+	// From edition 5 the ledger's own count makes the result warn, and outlives the gateways. Until it has one, the ballot must go there.
+	mayRefuse := !f.env.edition.isAtLeast(genesis.FifthEdition) || response.GetJob().GetOverWeight() > 0
 	for i, who := range voters {
 		weight := census.Weight(&api.Row{Weight: who.Weight})
 		if !census.HasCell(who.Cell) || !records.Admits(spec, response.GetJob().GetRoll().GetSize(), who.Serial) {
 			findings[i].bar = api.Reason_REASON_INELIGIBLE
-		} else if who.Turn == 0 && (turnout.GetBallots() >= spec.MaxVoters || weight > spec.MaxWeight-turnout.GetWeight()) {
+		} else if mayRefuse && who.Turn == 0 && (turnout.GetBallots() >= spec.MaxVoters || weight > spec.MaxWeight-turnout.GetWeight()) {
 			findings[i].bar = api.Reason_REASON_OVER_WEIGHT
 		}
 	}

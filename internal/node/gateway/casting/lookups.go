@@ -50,7 +50,7 @@ func (d *desk) lookUp(need Need, number uint64) (end func(error)) {
 // keepersWereLate reports whether a poll's have left the gateway's own questions unanswered since a look-up began.
 func (d *desk) keepersWereLate(id uint64, l *logbook.LookUp) bool {
 	record := d.env.follower.Known(id)
-	return record != nil && d.lateMs[lineOf(record).Shard] > l.BeganMs()
+	return record != nil && d.shard(lineOf(record).Shard).lateMs > l.BeganMs()
 }
 
 func (d *desk) doubt(id uint64, hindered *logbook.LookUp) {
@@ -97,7 +97,7 @@ func (d *desk) settleDoubts(doubts map[uint64]*doubt, askedMs int64, answered bo
 	asked := d.book.Asked()
 	for id, open := range doubts {
 		if !answered {
-			d.lateMs[lineOf(d.env.follower.Known(id)).Shard] = d.nowMs()
+			d.shardOf(id).lateMs = d.nowMs()
 			d.book.HeldUp(id, askedMs)
 		}
 		for _, each := range []*doubt{open, d.doubts[id]} { // the second has arisen meanwhile

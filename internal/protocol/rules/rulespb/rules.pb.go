@@ -1887,6 +1887,8 @@ type Past_Shard struct {
 	Out   []*Span                `protobuf:"bytes,1,rep,name=out,proto3" json:"out,omitempty"`
 	// While over half of the gateways in the settings said that it was crowded.
 	Crowded []*Span `protobuf:"bytes,300,rep,name=crowded,proto3" json:"crowded,omitempty"`
+	// Until when the last Crowded leaf says so.
+	CrowdLoggedMs int64 `protobuf:"varint,310,opt,name=crowd_logged_ms,json=crowdLoggedMs,proto3" json:"crowd_logged_ms,omitempty"`
 	// When Q of its boxes last gave words for work, with none behind, and the long gaps before that.
 	WorkedMs      int64   `protobuf:"varint,301,opt,name=worked_ms,json=workedMs,proto3" json:"worked_ms,omitempty"`
 	Idle          []*Span `protobuf:"bytes,302,rep,name=idle,proto3" json:"idle,omitempty"`
@@ -1936,6 +1938,13 @@ func (x *Past_Shard) GetCrowded() []*Span {
 		return x.Crowded
 	}
 	return nil
+}
+
+func (x *Past_Shard) GetCrowdLoggedMs() int64 {
+	if x != nil {
+		return x.CrowdLoggedMs
+	}
+	return 0
 }
 
 func (x *Past_Shard) GetWorkedMs() int64 {
@@ -2346,15 +2355,16 @@ const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\bfirst_ms\x18\xc8\x01 \x01(\x03R\afirstMs\x1a@\n" +
 	"\vUnreachable\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\fR\agateway\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x99\x04\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xc2\x04\n" +
 	"\x04Past\x126\n" +
 	"\bunserved\x18\x01 \x03(\v2\x1a.quorumglass.rules.v1.SpanR\bunserved\x12.\n" +
 	"\x04jams\x18\x02 \x03(\v2\x1a.quorumglass.rules.v1.SpanR\x04jams\x128\n" +
 	"\x06shards\x18\x03 \x03(\v2 .quorumglass.rules.v1.Past.ShardR\x06shards\x12>\n" +
-	"\blistings\x18\x04 \x03(\v2\".quorumglass.rules.v1.Past.ListingR\blistings\x1a\xbb\x01\n" +
+	"\blistings\x18\x04 \x03(\v2\".quorumglass.rules.v1.Past.ListingR\blistings\x1a\xe4\x01\n" +
 	"\x05Shard\x12,\n" +
 	"\x03out\x18\x01 \x03(\v2\x1a.quorumglass.rules.v1.SpanR\x03out\x125\n" +
-	"\acrowded\x18\xac\x02 \x03(\v2\x1a.quorumglass.rules.v1.SpanR\acrowded\x12\x1c\n" +
+	"\acrowded\x18\xac\x02 \x03(\v2\x1a.quorumglass.rules.v1.SpanR\acrowded\x12'\n" +
+	"\x0fcrowd_logged_ms\x18\xb6\x02 \x01(\x03R\rcrowdLoggedMs\x12\x1c\n" +
 	"\tworked_ms\x18\xad\x02 \x01(\x03R\bworkedMs\x12/\n" +
 	"\x04idle\x18\xae\x02 \x03(\v2\x1a.quorumglass.rules.v1.SpanR\x04idle\x1aq\n" +
 	"\aListing\x12\x18\n" +

@@ -1,0 +1,125 @@
+package casting
+
+// What a gateway knows of each shard: whether it is out, and whether voters wait for it.
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+// A shardState is guarded by the desk's lock.
+type shardState struct {
+	// droppedAt is when the shard last failed to keep some ballots, unless the log has taken a row of it since.
+	droppedAt time.Time
+	// workedAt is when it last passed a probe, or the log took a row of it.
+	workedAt time.Time
+	// silent says that it failed its last probe, and probing that another is under way.
+	silent, probing bool
+	// crowdedUntil is when the last of the voters who found no room should be back.
+	crowdedUntil time.Time
+	// crowd is the latest time in which the log shows that most gateways said so.
+	crowd *api.Crowded
+	// lateMs is when the keepers last left the questions of a doubt unanswered.
+	lateMs int64
+}
+
+func (d *desk) shard(number uint32) *shardState {
+	if d.shards[number] == nil {
+		d.shards[number] = new(shardState)
+	}
+	return d.shards[number]
+}
+
+func (d *desk) shardOf(poll uint64) *shardState {
+	return d.shard(lineOf(d.env.follower.Known(poll)).Shard)
+}
+
+// failsStores reports whether it has lately let ballots be dropped. A voter who waits uploads again well within V.
+func (s *shardState) failsStores() bool { return time.Since(s.droppedAt) < intake.V }
+
+func (s *shardState) tookRows() { s.droppedAt, s.workedAt = time.Time{}, time.Now() }
+
+// keptWaiting notes that a timely voter has found no room, and will stay away for some time.
+func (s *shardState) keptWaiting(pause time.Duration) {
+	if until := time.Now().Add(pause + intake.W); until.After(s.crowdedUntil) {
+		s.crowdedUntil = until
+	}
+}
+
+// timeLeft is the least until a poll is sealed whoever is awaited. Outages add to that, but only the rules know how much.
+func (d *desk) timeLeft(record *api.Job) time.Duration {
+	return time.Duration(d.shard(lineOf(record).Shard).lastMomentMs(record)-d.nowMs()) * time.Millisecond
+}
+
+// lastMomentMs counts a crowd's time only as far as the log shows it, since this gateway's may be the only one.
+func (s *shardState) lastMomentMs(record *api.Job) int64 {
+	crowdedMs := max(0, s.crowd.GetUntilMs()-max(s.crowd.GetFromMs(), record.ClosesMs()))
+	return records.LastMoment(record, min(crowdedMs, records.MostCrowdedMs(record.Spec())))
+}
+
+// troubledShards returns what a beat says of them, in order. Failed stores count only while a seal waits: they may
+// be those of one poll that has used up its room, which must not stop the sale of others.
+func (d *desk) troubledShards() (out, crowded []uint32) {
+	for _, number := range slices.Sorted(maps.Keys(d.shards)) {
+		s := d.shards[number]
+		if s.silent || (s.failsStores() && d.core.FirstCloseIn(number) <= d.nowMs()) {
+			out = append(out, number)
+		}
+		if time.Now().Before(s.crowdedUntil) && d.env.edition.isAtLeast(genesis.FifthEdition) {
+			crowded = append(crowded, number)
+		}
+	}
+	return out, crowded
+}
+
+// dueProbes returns the shards that should be tried now, and whether some seal is late.
+//
+// A seal keeps its patience only while all gateways find its shard out, so a late one's is tried even with no voter.
+// Nor is a poll sold into such a shard, so one that is for sale is tried once nothing has shown for W that it works.
+func (d *desk) dueProbes(shards []genesis.Shard, sells bool) (due []uint32, sealIsLate bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for i, listed := range shards {
+		number := uint32(i)
+		s, isLate := d.shard(number), d.core.FirstCloseIn(number) <= d.nowMs()-d.env.Retry.Milliseconds()
+		switch sealIsLate = sealIsLate || isLate; {
+		case s.probing:
+		case !isLate && (!sells || listed.Closed):
+			s.silent = false
+		case isLate || s.silent || time.Since(s.workedAt) >= intake.W:
+			s.probing, due = true, append(due, number)
+		}
+	}
+	d.lacksSigners = d.lacksSigners && sealIsLate
+	return due, sealIsLate
+}
+
+func (d *desk) probed(shard uint32, works bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	s := d.shard(shard)
+	if s.probing, s.silent = false, !works; works {
+		s.workedAt = time.Now()
+	}
+}
+
+func (p *Path) probeShards(ctx context.Context) {
+	sleep.Every(ctx, p.env.Retry, func(time.Duration) {
+		sells := p.env.edition.isAtLeast(genesis.FifthEdition) && p.polls.ofNetwork()
+		due, sealIsLate := p.desk.dueProbes(p.polls.latest().AllShards(), sells)
+		for _, shard := range due {
+			go func() { p.desk.probed(shard, p.bundler.InReach(ctx, shard)) }()
+		}
+		if sealIsLate {
+			p.probeSigners(ctx)
+		}
+	})
+}
