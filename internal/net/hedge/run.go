@@ -44,6 +44,8 @@ type Call[T any] struct {
 	Urgent bool
 	// Haste, if not zero, takes the place of Patience for the first attempt, unless the peers are swamped or all slow.
 	Haste time.Duration
+	// Reached, if set, reports whether the first attempt has got to its peer's machine. Until then it has no more than a silence.
+	Reached func(peer int) bool
 	// Vouched, if set, says until when a peer is to be counted on whatever its health.
 	Vouched func(peer int) time.Time
 
@@ -113,7 +115,7 @@ type attempt struct {
 	began     time.Time
 	patience  time.Duration
 	ofSuspect bool
-	hasty     bool
+	first     bool
 }
 
 type answer[T any] struct {
@@ -156,7 +158,7 @@ func (r *running[T]) newAttempt(peer int, now time.Time) attempt {
 		return attempt{began: now, patience: max(r.Health.probeAfter(), r.race.Pause(now)), ofSuspect: true}
 	}
 	// Peers that pass their probes and are late all the same are a sign of load, so add to it more slowly.
-	a := attempt{began: now, patience: r.Patience, hasty: r.Haste > 0 && r.attempts == 1}
+	a := attempt{began: now, patience: r.Patience, first: r.attempts == 1}
 	for other := range r.pending {
 		if r.Health.probe != nil && !r.suspect[other] {
 			a.patience += r.Patience
@@ -181,7 +183,9 @@ func (r *running[T]) patientUntil(peer int) time.Time {
 		return a.began.Add(a.patience)
 	case r.suspect[peer]:
 		return a.began
-	case a.hasty && !r.Health.strained():
+	case a.first && r.Reached != nil && !r.Reached(peer):
+		return a.began.Add(silence)
+	case a.first && r.Haste > 0 && !r.Health.strained():
 		return a.began.Add(r.Haste)
 	}
 	until := a.began.Add(r.Health.Allow(max(a.patience, r.Patience)))
