@@ -13,7 +13,6 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
-	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 const (
@@ -45,8 +44,8 @@ type Delivery struct {
 }
 
 // Carry returns nil once a carrier says that the ledger has taken the piece. It returns a lasting refusal once most
-// boxes have given one, and otherwise goes on until ctx ends. Neither answer proves anything: only the log does.
-// End ctx as soon as that shows the stage to be over, which spares the next box a copy.
+// boxes have given one, and otherwise goes on until ctx ends. One box is enough for TooLate, which is how all spare work ends.
+// No answer proves anything: only the log does.
 func (s *Shard) Carry(ctx context.Context, d Delivery) error {
 	c := &carrying{Delivery: d, shard: s, until: make([]time.Time, len(s.boxes))}
 	first, refusals := d.Job, 0
@@ -65,8 +64,9 @@ func (s *Shard) Carry(ctx context.Context, d Delivery) error {
 				failure = err
 				return hedge.Retry
 			}
-			refusal = err
-			refusals++
+			if refusal, refusals = err, refusals+1; api.ReasonOf(err) == api.Reason_REASON_TOO_LATE {
+				refusals = len(s.boxes)
+			}
 			return hedge.Drop
 		},
 		GiveUp: func() bool { return 2*refusals > len(s.boxes) },
@@ -152,17 +152,7 @@ func (c *carrying) countOn(peer int, d time.Duration) {
 
 // ask sends the piece to one box, and follows it to the end.
 func (c *carrying) ask(ctx context.Context, peer int) error {
-	err := c.follow(ctx, peer)
-	if api.ReasonOf(err) == api.Reason_REASON_TOO_LATE {
-		// That is how spare work ends, and the log is about to say the same.
-		c.countOn(peer, uploadSilence)
-		sleep.For(ctx, c.shard.carrierPatience())
-	}
-	c.countOn(peer, 0)
-	return err
-}
-
-func (c *carrying) follow(ctx context.Context, peer int) error {
+	defer c.countOn(peer, 0)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	patience, began := c.shard.carrierPatience(), time.Now()

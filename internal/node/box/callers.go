@@ -7,6 +7,9 @@ import (
 	"crypto/ed25519"
 	"net/http"
 	"runtime"
+	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
@@ -14,6 +17,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // A role is what a box knows a key to be. From gateway on, they are the network's own nodes.
@@ -34,6 +38,10 @@ type limits struct {
 	byRole [roles]*limit.Allowance
 	// Work has its own, so that it keeps no box from fetching ballots.
 	carriers *limit.Allowance
+	// What gateways read for the public takes nothing from their voters.
+	observers *limit.Allowance
+	// undrawn counts the calls in [Box.awaitDraw].
+	undrawn *semaphore.Weighted
 }
 
 func newLimits() *limits {
@@ -49,7 +57,9 @@ func newLimits() *limits {
 			replica:    {Name: "the replicas at this box", Memory: limit.NewBudget(128*mib, 96*mib), Lane: limit.NewLane(own)},
 			peer:       {Name: "the shard's other boxes", Memory: limit.NewBudget(128*mib, 96*mib), Lane: limit.NewLane(own)},
 		},
-		carriers: &limit.Allowance{Name: "work from the shard's other boxes", Memory: limit.NewBudget(192*mib, 96*mib)},
+		carriers:  &limit.Allowance{Name: "work from the shard's other boxes", Memory: limit.NewBudget(192*mib, 96*mib)},
+		observers: &limit.Allowance{Name: "work that gateways read for the public", Memory: limit.NewBudget(128*mib, 96*mib), Lane: limit.NewLane(own)},
+		undrawn:   semaphore.NewWeighted(1024),
 	}
 }
 
@@ -60,6 +70,8 @@ func (l *limits) of(who role, path string) (*limit.Allowance, error) {
 		return l.carriers, nil
 	case path == apiconnect.WorkServiceStoreWorkProcedure:
 		return nil, api.Refuse(api.Reason_REASON_NOT_ALLOWED, "only a box of this shard may store work")
+	case who == gateway && readsWork(path):
+		return l.observers, nil
 	case !bringsWork(path) || who == member || who == replica:
 		return l.byRole[who], nil
 	case who == peer:
@@ -71,6 +83,10 @@ func (l *limits) of(who role, path string) (*limit.Allowance, error) {
 
 func bringsWork(path string) bool {
 	return path == apiconnect.WorkServiceCarryProcedure || path == apiconnect.WorkServiceCombineProcedure
+}
+
+func readsWork(path string) bool {
+	return path == apiconnect.WorkServiceReadWorkProcedure || path == apiconnect.ShareServiceAwaitSharesProcedure
 }
 
 // connections is how many each kind of caller may have, at a box that has its own port.
@@ -103,6 +119,9 @@ func (b *Box) serve(w http.ResponseWriter, r *http.Request, kept *connections) {
 	who, charged, path := caller{key: transport.Caller(r)}, limit.Remote(r.RemoteAddr), r.URL.Path
 	b.awaitStart(r.Context(), who.key)
 	who.role = b.settings.now().roles[string(who.key)]
+	if who.role == stranger && who.key != nil && path == apiconnect.WorkServiceReadWorkProcedure {
+		b.awaitDraw(r, who.key)
+	}
 	allowance, err := answer(b, func(o *opening) (*limit.Allowance, error) {
 		if o.hasLeft() && path != apiconnect.BoxServiceFetchProcedure {
 			return nil, errLeft
@@ -138,10 +157,29 @@ func (b *Box) serve(w http.ResponseWriter, r *http.Request, kept *connections) {
 
 // roleInPolls goes by the call too. Anybody can name a member's key as a poll's own gateway, and that must take nothing from the member.
 func (o *opening) roleInPolls(key ed25519.PublicKey, path string) role {
-	if o.store.IsOwnGateway(key) {
+	switch isMember, isGateway := o.holder.IsMember(key), o.store.IsOwnGateway(key); {
+	case isMember && (!isGateway || bringsWork(path) || readsWork(path)):
+		return member
+	case isGateway:
 		return ownGateway
 	}
 	return stranger
+}
+
+// awaitDraw keeps a short question from a key that the box may be about to learn is a member's. Members hear of
+// their draw when the box does, and in a burst of draws the strangers' allowance would not hold them all.
+func (b *Box) awaitDraw(r *http.Request, key ed25519.PublicKey) {
+	const longest, shortQuestion = 500 * time.Millisecond, 4 << 10
+	if r.ContentLength <= 0 || r.ContentLength > shortQuestion || !b.limits.undrawn.TryAcquire(1) {
+		return
+	}
+	defer b.limits.undrawn.Release(1)
+	for pause := 4 * time.Millisecond; pause < longest; pause *= 2 {
+		known, err := answer(b, func(o *opening) (bool, error) { return o.roleInPolls(key, r.URL.Path) != stranger, nil })
+		if known || err != nil || sleep.For(r.Context(), pause) != nil {
+			return
+		}
+	}
 }
 
 // awaitStart keeps a gateway's call while the box starts. Sent away, it would come back only after a pause.

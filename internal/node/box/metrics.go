@@ -3,6 +3,7 @@ package box
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/quorumglass/quorumglass/internal/node/box/carrier"
 	"github.com/quorumglass/quorumglass/internal/node/box/holder"
 	"github.com/quorumglass/quorumglass/internal/sys/host"
 )
@@ -12,6 +13,7 @@ const metricPrefix = "quorumglass_box_"
 type metrics struct {
 	held, verified, refused, fetched, totals, failures, oldDamaged prometheus.Counter
 	work                                                           *holder.Metrics
+	carried                                                        *carrier.Metrics
 }
 
 func newMetrics() *metrics {
@@ -20,6 +22,7 @@ func newMetrics() *metrics {
 	}
 	return &metrics{
 		work:       holder.NewMetrics(metricPrefix),
+		carried:    carrier.NewMetrics(metricPrefix),
 		held:       counter("ballots_held_total", "Ballots that the box has signed for, copies included."),
 		verified:   counter("proofs_checked_total", "Ballots whose proofs it has checked."),
 		refused:    counter("stores_refused_total", "Stores for which it did not sign."),
@@ -42,7 +45,7 @@ func (b *Box) collectors() []prometheus.Collector {
 		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, value)
 	}
 	m := b.metrics
-	return append(m.work.Collectors(),
+	return append(append(m.work.Collectors(), m.carried.Collectors()...),
 		m.held, m.verified, m.refused, m.fetched, m.totals, m.failures, m.oldDamaged,
 		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: metricPrefix + "ballots_damaged_total", Help: "Stored ballots that have failed their checksums."},
 			read(func(o *opening) int64 { return int64(o.store.Damages()) })),

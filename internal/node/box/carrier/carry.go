@@ -1,0 +1,198 @@
+package carrier
+
+// One piece's way, from its member to the log.
+
+import (
+	"context"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/node/box/holder"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/protocol/turnstile"
+)
+
+// longestCarry is how long a piece may stay. Its member then sends it again.
+const longestCarry = time.Minute
+
+var errGaveUp = api.Refuse(api.Reason_REASON_UNAVAILABLE, "this ballot box could not get the work to the ledger")
+
+// A parcel is a checked piece, on one try to reach the ledger. Once it is queued, only its flight may use it until it has landed.
+type parcel struct {
+	*holder.Piece
+	history
+	progress *Progress
+	// round is nil unless it is a share that may be combined early.
+	round *round
+	// checking is how long the check took, with its wait for a processor.
+	checking time.Duration
+	// left ends the wait in the queue.
+	left   func()
+	landed chan outcome
+}
+
+func (p *parcel) size() int { return len(p.Attachment) + p.loggedSize() }
+
+// loggedSize leaves room for its keys, signature and digests.
+func (p *parcel) loggedSize() int { return len(p.Signed.GetWrite()) + len(p.Work.GetKeyPart()) + 256 }
+
+// Carry returns nil once the ledger has taken a piece. Its caller must have seen to it that the sender is a member or a replica.
+func (c *Carrier) Carry(ctx context.Context, request *api.CarryRequest, progress *Progress) error {
+	if request.Shard != c.cfg.Shard {
+		return api.Refuse(api.Reason_REASON_NOT_ALLOWED, "this box is of shard %d, not %d", c.cfg.Shard, request.Shard)
+	}
+	if request.Write == nil {
+		return c.showService(ctx)
+	}
+	ctx, cancel := c.during(ctx, longestCarry)
+	defer cancel()
+	piece, err := c.cfg.Holder.Open(ctx, bare(request.Write))
+	if err != nil {
+		return err
+	}
+	leave, err := c.awaitTurn(ctx, piece, progress)
+	if leave == nil {
+		return err
+	}
+	defer leave()
+
+	began := time.Now()
+	if err := c.cfg.Holder.Check(ctx, piece, request.Attachment); err != nil {
+		return err
+	}
+	progress.reach(api.CarryResponse_STEP_CHECKED)
+	p := parcel{Piece: piece, history: history{alone: piece.Named.Lasting}, progress: progress, checking: time.Since(began)}
+	if piece.Named.Kind == api.Worked_KIND_DEALING {
+		return c.deliver(ctx, c.dealings, p)
+	}
+	return c.deliverShare(ctx, p)
+}
+
+// bare drops whatever no signature covers, with which a member could swell or spoil a command.
+func bare(signed *api.SignedWrite) *api.SignedWrite {
+	return &api.SignedWrite{Signer: signed.GetSigner(), Write: signed.GetWrite(), Signature: signed.GetSignature()}
+}
+
+// awaitTurn lets through only as much as the poll needs. It returns no function if the log has settled the piece.
+func (c *Carrier) awaitTurn(ctx context.Context, piece *holder.Piece, progress *Progress) (leave func(), err error) {
+	if !c.cfg.Holder.Trusts(piece.Signer) {
+		c.turnstile.Distrust(string(piece.Signer))
+	}
+	for {
+		job, changed := c.cfg.Holder.Poll(piece.Named.Job)
+		if taken, err := c.cfg.Holder.Judge(piece); taken || err != nil {
+			return nil, err
+		} else if job == nil {
+			return nil, errGaveUp
+		}
+		claim := turnstile.ClaimOf(job, piece.Signer, piece.Write)
+		someLeft := c.turnstile.Enter(claim)
+		if someLeft == nil {
+			return func() { c.turnstile.Leave(claim) }, nil
+		}
+		progress.reach(api.CarryResponse_STEP_SPARE)
+		select {
+		case <-someLeft:
+		case <-changed:
+		case <-ctx.Done():
+			return nil, errGaveUp
+		}
+	}
+}
+
+// deliver tries until the log settles the piece. So the piece keeps its turn until the spares can see that they are not needed.
+func (c *Carrier) deliver(ctx context.Context, l *lane, p parcel) error {
+	for {
+		landed, settled, err := c.try(ctx, l, p)
+		if settled {
+			return err
+		}
+		next := p.after(landed)
+		if next.final {
+			return next.verdict
+		}
+		p.progress.stuck.Store(landed.err != nil)
+		if settled, err := awaitLog(ctx, c.cfg.Holder, p.Piece, time.After(next.pause), new(time.Time)); settled {
+			return err
+		}
+		c.cfg.Metrics.retries.Inc()
+	}
+}
+
+// try queues a copy of the parcel, since its flight may outlast the call.
+func (c *Carrier) try(ctx context.Context, l *lane, p parcel) (landed outcome, settled bool, err error) {
+	p.left, p.landed = c.cfg.Holder.Waiting(), make(chan outcome, 1)
+	l.change(func(q *queue) { q.add(&p) })
+	if settled, err = awaitLog(ctx, c.cfg.Holder, p.Piece, p.landed, &landed); settled {
+		l.change(func(q *queue) {
+			if q.withdraw(&p) {
+				p.left()
+			}
+		})
+	}
+	return landed, settled, err
+}
+
+// awaitLog waits for an event, unless the log settles the piece first or ctx ends.
+func awaitLog[T any](ctx context.Context, h Holder, piece *holder.Piece, event <-chan T, got *T) (settled bool, err error) {
+	for {
+		_, changed := h.Poll(piece.Named.Job)
+		if taken, err := h.Judge(piece); taken || err != nil {
+			return true, err
+		}
+		select {
+		case *got = <-event:
+			return false, nil
+		case <-changed:
+		case <-ctx.Done():
+			return true, errGaveUp
+		}
+	}
+}
+
+// An outcome is what became of one try.
+type outcome struct {
+	// err says why the ledger gave no verdict.
+	err     error
+	verdict api.Reason
+	// heldBy has a bit for each box that has signed for the piece.
+	heldBy uint32
+	// suspect says that the piece may be why its batch failed.
+	suspect bool
+}
+
+// A history decides what to do after each of a piece's tries. It has no I/O or clock.
+type history struct {
+	tries  int
+	heldBy uint32
+	// alone keeps the piece out of others' batches.
+	alone bool
+	// said is the last verdict, if answers is not 0.
+	said    api.Reason
+	answers int
+}
+
+type decision struct {
+	final   bool
+	verdict error
+	// pause is how long to wait for the log before the next try.
+	pause time.Duration
+}
+
+// after believes no box's objection, and no one replica. Where the log stays silent, it takes the same verdict twice in a row.
+func (h *history) after(o outcome) decision {
+	h.tries, h.heldBy, h.alone = h.tries+1, o.heldBy, h.alone || o.suspect
+	if o.err != nil || o.verdict.Retryable() {
+		return decision{pause: min(hedge.LeastPause<<min(h.tries, 8), hedge.LongestPause)}
+	}
+	again := h.answers > 0 && h.said == o.verdict
+	h.said, h.answers = o.verdict, h.answers+1
+	switch {
+	case !again:
+		return decision{pause: intake.WorkLag}
+	case o.verdict == api.Reason_REASON_UNSPECIFIED:
+		return decision{final: true}
+	}
+	return decision{final: true, verdict: api.Refuse(o.verdict, "the ledger did not take this work")}
+}

@@ -1,0 +1,60 @@
+package carrier
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/boxclient"
+)
+
+// A Progress is how far one piece has got.
+type Progress struct {
+	step atomic.Int32
+	// stuck is set once a try has failed. The carrier goes on trying, but falls silent, so that the member asks another box too.
+	stuck atomic.Bool
+	// shares has room for the one message that makes this member the combiner.
+	shares chan []*api.Share
+}
+
+func (p *Progress) reach(step api.CarryResponse_Step) { p.step.Store(int32(step)) }
+
+func (p *Progress) response(shares []*api.Share) *api.CarryResponse {
+	return &api.CarryResponse{Step: api.CarryResponse_Step(p.step.Load()), Shares: shares}
+}
+
+// Report runs carry, and meanwhile tells its member how it is going. It speaks only as often as the member
+// needs, so most steps are never said. A member that is slow to read keeps nothing else waiting.
+func Report(ctx context.Context, send func(*api.CarryResponse) error, carry func(context.Context, *Progress) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	p := &Progress{shares: make(chan []*api.Share, 1)}
+	p.reach(api.CarryResponse_STEP_RECEIVED)
+	first, began, done := p.response(nil), time.Now(), make(chan error, 1)
+	go func() { done <- carry(ctx, p) }()
+
+	timer := time.NewTimer(boxclient.NextSign(0))
+	defer timer.Stop()
+	err := send(first)
+	for err == nil {
+		select {
+		case shares := <-p.shares:
+			err = send(p.response(shares))
+		case <-timer.C:
+			if timer.Reset(boxclient.NextSign(time.Since(began))); !p.stuck.Load() {
+				err = send(p.response(nil))
+			}
+		case err := <-done:
+			if err != nil {
+				return err
+			}
+			last := &api.CarryResponse{Step: api.CarryResponse_STEP_TAKEN}
+			if len(p.shares) > 0 {
+				last.Shares = <-p.shares
+			}
+			return send(last)
+		}
+	}
+	return err
+}

@@ -1,0 +1,89 @@
+package carrier
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+)
+
+const (
+	// gather is the longest that a piece waits for company. It makes for at most a hundred commands a second of each kind.
+	gather = 10 * time.Millisecond
+	// batchBytes lets a box check one batch while the next is on its way. A single piece may be larger.
+	batchBytes = 2 << 20
+	// A command is at most 1 MiB. These are for its pieces and its results.
+	piecesBytes, resultsBytes = 704 << 10, 256 << 10
+	// mostFlights is enough for a batch every 10 ms, at three round trips of 200 ms each.
+	mostFlights = 64
+)
+
+// A queue decides which pieces leave together, and when. It has no I/O, clock or goroutine.
+type queue struct {
+	// room bounds the bytes in flight, but for those of a lone batch.
+	room int
+
+	waiting []*parcel
+	// errand asks for a batch even if it has no piece.
+	errand         bool
+	flights, bytes int
+	lastLeft       time.Time
+}
+
+func (q *queue) add(p *parcel) { q.waiting = append(q.waiting, p) }
+
+// withdraw reports whether a parcel was still waiting.
+func (q *queue) withdraw(p *parcel) bool {
+	at := slices.Index(q.waiting, p)
+	if at >= 0 {
+		q.waiting = slices.Delete(q.waiting, at, at+1)
+	}
+	return at >= 0
+}
+
+// next returns a batch if one is to leave now. Otherwise it says when to ask again, which is the zero time if only an event can matter.
+func (q *queue) next(now time.Time) (batch []*parcel, leaves bool, wake time.Time) {
+	if (len(q.waiting) == 0 && !q.errand) || q.flights == mostFlights {
+		return nil, false, time.Time{}
+	}
+	batch, full := q.fill()
+	switch due := q.lastLeft.Add(gather); {
+	case q.flights == 0:
+	case q.bytes+sizeOf(batch) > q.room:
+		return nil, false, time.Time{}
+	case !full && now.Before(due):
+		return nil, false, due
+	}
+	q.waiting = slices.DeleteFunc(q.waiting, func(p *parcel) bool { return slices.Contains(batch, p) })
+	q.flights, q.bytes, q.lastLeft, q.errand = q.flights+1, q.bytes+sizeOf(batch), now, false
+	return batch, true, time.Time{}
+}
+
+// fill returns the oldest parcel and those that can go with it, and whether it would be of no use to wait for more.
+func (q *queue) fill() (batch []*parcel, full bool) {
+	if len(q.waiting) > 0 && q.waiting[0].alone {
+		return []*parcel{q.waiting[0]}, true
+	}
+	stored, logged := 0, 0
+	for _, p := range q.waiting {
+		if p.alone {
+			continue
+		}
+		stored, logged = stored+p.size(), logged+p.loggedSize()
+		if len(batch) == intake.MaxPieces || (len(batch) > 0 && (stored > batchBytes || logged > piecesBytes)) {
+			return batch, true
+		}
+		batch = append(batch, p)
+	}
+	return batch, false
+}
+
+// landed must be called for each batch, once the ledger has answered or the batch has failed.
+func (q *queue) landed(batch []*parcel) { q.flights, q.bytes = q.flights-1, q.bytes-sizeOf(batch) }
+
+func sizeOf(batch []*parcel) (size int) {
+	for _, p := range batch {
+		size += p.size()
+	}
+	return size
+}
