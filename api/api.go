@@ -161,7 +161,16 @@ func (s *Sealed) Warns() bool { return s.GetCutShort() || len(s.GetTroubles()) >
 func (j *Job) Voters() uint32 {
 	size, vacant := j.RollSize(), cmp.Or(j.GetFinal().GetRoll(), j.GetRoll()).GetVacant()
 	ballots := max(j.GetTurnout().GetBallots(), j.GetFinal().GetTurnout().GetBallots())
+	if j.Spec().GetElectorate() != nil {
+		return max(j.ElectorateNow().Size, ballots)
+	}
 	return size - min(vacant, size-min(ballots, size))
+}
+
+// ElectorateNow returns the registrar's last word on how many a contest admits, which may be that in its request.
+func (j *Job) ElectorateNow() *ElectorateSet {
+	requested := &ElectorateSet{TimeMs: j.GetRequested().GetTimeMs(), RollRevision: j.Spec().GetRollRevision(), Size: j.Spec().GetElectorate().GetSize()}
+	return cmp.Or(cmp.Or(j.GetFinal().GetRoll(), j.GetRoll()).GetElectorate(), requested)
 }
 
 // RollSize returns how many voters the job's roll has had, with those who have left it.

@@ -1627,7 +1627,9 @@ type WatchJobsRequest struct {
 	Brief bool `protobuf:"varint,8,opt,name=brief,proto3" json:"brief,omitempty"`
 	// The last one that a response had, if any. Its jobs need not be sent again.
 	// It counts only if its revision is the next one after after_revision.
-	AfterPart     *WatchPart `protobuf:"bytes,9,opt,name=after_part,json=afterPart,proto3" json:"after_part,omitempty"`
+	AfterPart *WatchPart `protobuf:"bytes,9,opt,name=after_part,json=afterPart,proto3" json:"after_part,omitempty"`
+	// With brief: a proof leaves out the leaves that this stream has proved of its job, but never the last one.
+	OnlyNewLeaves bool `protobuf:"varint,10,opt,name=only_new_leaves,json=onlyNewLeaves,proto3" json:"only_new_leaves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1723,6 +1725,13 @@ func (x *WatchJobsRequest) GetAfterPart() *WatchPart {
 		return x.AfterPart
 	}
 	return nil
+}
+
+func (x *WatchJobsRequest) GetOnlyNewLeaves() bool {
+	if x != nil {
+		return x.OnlyNewLeaves
+	}
+	return false
 }
 
 // A WatchPart is the jobs of one revision, up to an id. One entry can end thousands.
@@ -3286,7 +3295,7 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x10ListJobsResponse\x12'\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x13.quorumglass.v1.JobR\x04jobs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12*\n" +
-	"\x11complete_since_ms\x18\x03 \x01(\x03R\x0fcompleteSinceMs\"\xb0\x02\n" +
+	"\x11complete_since_ms\x18\x03 \x01(\x03R\x0fcompleteSinceMs\"\xd8\x02\n" +
 	"\x10WatchJobsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\fR\boperator\x12%\n" +
@@ -3299,7 +3308,9 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"with_proof\x18\a \x01(\bR\twithProof\x12\x14\n" +
 	"\x05brief\x18\b \x01(\bR\x05brief\x128\n" +
 	"\n" +
-	"after_part\x18\t \x01(\v2\x19.quorumglass.v1.WatchPartR\tafterPart\"[\n" +
+	"after_part\x18\t \x01(\v2\x19.quorumglass.v1.WatchPartR\tafterPart\x12&\n" +
+	"\x0fonly_new_leaves\x18\n" +
+	" \x01(\bR\ronlyNewLeaves\"[\n" +
 	"\tWatchPart\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12\x19\n" +

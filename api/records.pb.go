@@ -412,7 +412,7 @@ type Job struct {
 	// A milestone, between keyed and closed.
 	Sealed *Sealed `protobuf:"bytes,17,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	Roll   *Roll   `protobuf:"bytes,18,opt,name=roll,proto3" json:"roll,omitempty"`
-	// The signatures of the dealings or shares that await their leaf.
+	// The signatures of the dealings or shares that await their leaf, or of the last SetElectorate, which awaits the seal's.
 	Signed []*Signed `protobuf:"bytes,30,rep,name=signed,proto3" json:"signed,omitempty"`
 	// Between the close and the seal: the releases so far, if the seal is overdue.
 	Holds []*Hold `protobuf:"bytes,19,rep,name=holds,proto3" json:"holds,omitempty"`
@@ -689,7 +689,8 @@ type Roll struct {
 	Revision uint64 `protobuf:"varint,100,opt,name=revision,proto3" json:"revision,omitempty"`
 	// From edition 4, for a standing roll: how many of its voter numbers had no member at any time while the job was open.
 	Vacant uint32 `protobuf:"varint,200,opt,name=vacant,proto3" json:"vacant,omitempty"`
-	// For a contest: the registrar's last word on its electorate, if that is later than the request. The seal's leaf has that write.
+	// For a contest: the registrar's last word on its electorate, if that is later than the request. The seal's leaf has that write,
+	// so a job that ends with no seal drops it.
 	Electorate    *ElectorateSet `protobuf:"bytes,300,opt,name=electorate,proto3" json:"electorate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -865,8 +866,8 @@ type JobSpec struct {
 	Unlisted bool `protobuf:"varint,23,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
 	// The request is refused if the network would charge more than this. Zero accepts any charge.
 	MaxCharge uint64 `protobuf:"varint,50,opt,name=max_charge,json=maxCharge,proto3" json:"max_charge,omitempty"`
-	// That of the job's cryptography and passes. From edition 3 it must be 3; before, it is
-	// unset and means 2, and so are the fields below.
+	// That of the job's cryptography and passes. From edition 3 it must be 3, or 4 just if it has an
+	// electorate or a base. Before, it is unset and means 2, and so are the fields below.
 	Version uint32 `protobuf:"varint,100,opt,name=version,proto3" json:"version,omitempty"`
 	// A standing roll, and its present revision. The registrar and the breakdowns must be the
 	// roll's, and roll_size unset. Without one, the job gets a roll of its own.
@@ -903,7 +904,7 @@ type JobSpec struct {
 	DetailsSize uint32 `protobuf:"varint,118,opt,name=details_size,json=detailsSize,proto3" json:"details_size,omitempty"`
 	// Its requester may cancel it even after ballots, while it is open and short of its minimum.
 	MaySetAside bool `protobuf:"varint,300,opt,name=may_set_aside,json=maySetAside,proto3" json:"may_set_aside,omitempty"`
-	// No edition takes these two yet. With a draw window, the job waits in line for its draw for so long, in place of the genesis's.
+	// With a draw window, the job waits in line for its draw for so long, in place of the genesis's.
 	DrawWindowMs int64 `protobuf:"varint,301,opt,name=draw_window_ms,json=drawWindowMs,proto3" json:"draw_window_ms,omitempty"`
 	// It needs a standing roll and version 4, which is version 3 in all but that no tool of 3.1 takes it for a poll that it knows.
 	Electorate    *Electorate `protobuf:"bytes,302,opt,name=electorate,proto3" json:"electorate,omitempty"`
@@ -1263,12 +1264,12 @@ func (x *JobSpec) GetElectorate() *Electorate {
 	return nil
 }
 
-// Electorate makes a job a contest, which admits only some of its roll. No edition takes it yet.
+// Electorate makes a job a contest, which admits only some of its roll.
 type Electorate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By rising breakdown. A pass must meet them all, or is Ineligible.
 	Limits []*Electorate_Limit `protobuf:"bytes,1,rep,name=limits,proto3" json:"limits,omitempty"`
-	// How many members that admits at the request's roll_revision, on the registrar's word.
+	// How many members that admits at the request's roll_revision, on the registrar's word. It is at most max_voters.
 	Size          uint32 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1411,7 +1412,7 @@ type Question struct {
 	// Unset, a motion needs over half.
 	Majority *Question_Majority `protobuf:"bytes,106,opt,name=majority,proto3" json:"majority,omitempty"`
 	Rule     Question_Rule      `protobuf:"varint,107,opt,name=rule,proto3,enum=quorumglass.v1.Question_Rule" json:"rule,omitempty"`
-	// No edition takes it yet. It needs version 4.
+	// Only for a motion. It needs version 4.
 	Base          *Question_Base `protobuf:"bytes,300,opt,name=base,proto3" json:"base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4825,8 +4826,10 @@ type Operator struct {
 	AwaySinceMs int64 `protobuf:"varint,100,opt,name=away_since_ms,json=awaySinceMs,proto3" json:"away_since_ms,omitempty"`
 	// It has been away for days, and is in no registry until it is back.
 	Dormant bool `protobuf:"varint,101,opt,name=dormant,proto3" json:"dormant,omitempty"`
-	// Not yet set. Its heartbeats' latest_edition, if that is 5 or later. One without it is away in the registry of a job of version 4.
-	Edition       uint32 `protobuf:"varint,300,opt,name=edition,proto3" json:"edition,omitempty"`
+	// Its heartbeats' latest_edition, up to the one in force, if that is 5 or later. One without it is away in the registry of a job of version 4.
+	Edition uint32 `protobuf:"varint,300,opt,name=edition,proto3" json:"edition,omitempty"`
+	// When that last fell. It does not rise again for as long as it takes to be marked away.
+	EditionFellMs int64 `protobuf:"varint,301,opt,name=edition_fell_ms,json=editionFellMs,proto3" json:"edition_fell_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5011,6 +5014,13 @@ func (x *Operator) GetDormant() bool {
 func (x *Operator) GetEdition() uint32 {
 	if x != nil {
 		return x.Edition
+	}
+	return 0
+}
+
+func (x *Operator) GetEditionFellMs() int64 {
+	if x != nil {
+		return x.EditionFellMs
 	}
 	return 0
 }
@@ -6660,7 +6670,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\fR\x02to\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x04R\x06amount\x12\x19\n" +
-	"\bwrite_id\x18\x04 \x01(\fR\awriteId\"\xc7\x05\n" +
+	"\bwrite_id\x18\x04 \x01(\fR\awriteId\"\xf0\x05\n" +
 	"\bOperator\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12\x14\n" +
 	"\x05stake\x18\x03 \x01(\x04R\x05stake\x12*\n" +
@@ -6687,7 +6697,8 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x10rotations_due_ms\x187 \x01(\x03R\x0erotationsDueMs\x12\"\n" +
 	"\raway_since_ms\x18d \x01(\x03R\vawaySinceMs\x12\x18\n" +
 	"\adormant\x18e \x01(\bR\adormant\x12\x19\n" +
-	"\aedition\x18\xac\x02 \x01(\rR\aedition\"b\n" +
+	"\aedition\x18\xac\x02 \x01(\rR\aedition\x12'\n" +
+	"\x0fedition_fell_ms\x18\xad\x02 \x01(\x03R\reditionFellMs\"b\n" +
 	"\x06Keeper\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\fR\boperator\x12\x12\n" +

@@ -104,7 +104,7 @@ type Write struct {
 	Nonce []byte `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// At most ten minutes ahead of ledger time.
 	ExpiresMs int64 `protobuf:"varint,3,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
-	// The registrar's signature of the rest, as docs/formats-3.md says. A ChangeRoll, or a request
+	// The registrar's signature of the rest, as docs/formats-3.md says. A ChangeRoll, a SetElectorate, or a request
 	// that names a standing roll, has one unless the registrar is its signer. No other write has.
 	Countersignature []byte `protobuf:"bytes,100,opt,name=countersignature,proto3" json:"countersignature,omitempty"`
 	// Types that are valid to be assigned to Action:
@@ -1025,13 +1025,14 @@ func (x *Move) GetClosesMs() int64 {
 }
 
 // SetElectorate says how many a contest admits, now that its roll has changed. It is signed or countersigned
-// by the registrar, once the job has its key and before it closes. No edition takes it yet.
+// by the registrar, once the job has its key and before it closes.
 type SetElectorate struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Job       uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
 	Registrar []byte                 `protobuf:"bytes,2,opt,name=registrar,proto3" json:"registrar,omitempty"`
-	// It is refused as Stale unless the roll is at this revision, and no other size has been given for that.
-	RollRevision  uint64 `protobuf:"varint,3,opt,name=roll_revision,json=rollRevision,proto3" json:"roll_revision,omitempty"`
+	// It is refused as Stale unless the roll is at this revision, and no size has been given for that.
+	RollRevision uint64 `protobuf:"varint,3,opt,name=roll_revision,json=rollRevision,proto3" json:"roll_revision,omitempty"`
+	// It counts all who were in the contest at any time since its request, so it never falls.
 	Size          uint32 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1644,7 +1645,7 @@ func (x *Publish) GetCounts() []uint64 {
 }
 
 // Heartbeat says that an operator is alive. Only a change between away and
-// present reaches the log. It must expire within 20 seconds.
+// present, or from edition 5 one of its edition, reaches the log. It must expire within 20 seconds.
 type Heartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The latest edition of the rules that the operator can work under.

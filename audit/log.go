@@ -93,6 +93,8 @@ type logReader struct {
 	// jobs has, of each job, who may sign for it.
 	jobs  map[uint64]*api.Job
 	rolls map[uint64]*loggedRoll
+	// electorates has the last size of each open contest.
+	electorates map[uint64]*api.ElectorateSet
 	// spent has the writes that have cost their authors money, or moved a close.
 	spent map[[sha256.Size]byte]bool
 	// settings are those in force, and amendments counts the changes to them.
@@ -105,6 +107,7 @@ func newLogReader(g *genesis.Genesis, network *evidence.Network) *logReader {
 	return &logReader{
 		genesis: g, network: network.In(network.Eras().All()[0]), settings: g.Settings,
 		jobs: map[uint64]*api.Job{}, rolls: map[uint64]*loggedRoll{}, spent: map[[sha256.Size]byte]bool{},
+		electorates: map[uint64]*api.ElectorateSet{},
 	}
 }
 
@@ -120,6 +123,7 @@ func (r *logReader) read(event evidence.Event) {
 	checkRenewed(&r.check, event.GetDrawn(), r.network.Eras().LossMs(r.network.Era()))
 	r.checkSettings(event)
 	r.followRolls(event, err == nil)
+	r.followElectorate(event)
 	r.checkKeepersPart(event)
 	switch requested := event.GetRequested(); {
 	case requested != nil:

@@ -91,14 +91,17 @@ func (r *replay) checkMove() {
 		from = r.record.Moves[r.moved-1].GetClosesMs()
 	}
 	switch {
-	case to < r.record.EarliestFrom(from) && !r.everybodyHasVoted():
+	case to < r.record.EarliestFrom(from) && !r.everybodyHasVoted(r.record.Moves[r.moved].GetTimeMs()):
 		r.check.find(BrokenRule, "move %d went before the earliest close, and not everybody had voted", r.moved+1)
 	case to < from && records.TooFew(r.turnout, spec):
 		r.check.find(BrokenRule, "move %d closed the poll early, before it had its minimum", r.moved+1)
 	}
 }
 
-func (r *replay) everybodyHasVoted() bool {
+func (r *replay) everybodyHasVoted(atMs int64) bool {
+	if r.record.Spec().Electorate != nil {
+		return r.allOfContestVoted(atMs)
+	}
 	return !r.roll.made.BeganEmpty && r.record.Spec().Changes == 0 && r.turns.HasAllBelow(r.rollSize)
 }
 
@@ -129,6 +132,8 @@ func (r *replay) take(row evidence.TakenRow) {
 		r.check.find(BallotAdded, "%s is out of turn, or is more changes than the poll allows", ballotOf(row.Row))
 	case !records.Admits(spec, r.rollSize, row.Serial):
 		r.check.find(BallotAdded, "voter number %d was not on the roll", row.Serial)
+	case !records.InElectorate(spec, row.Cell):
+		r.check.find(BallotAdded, "voter number %d is not in the contest's electorate", row.Serial)
 	case r.record.NeedsCurrentPass(row.Turn) && row.Generation < r.generations[row.Serial]:
 		r.check.find(BallotAdded, "voter number %d voted with a pass that had been withdrawn", row.Serial)
 	case row.Turn > 0:
@@ -148,7 +153,7 @@ func (r *replay) conclude() {
 	case !checkTurnout(c, r.turnout, claimed) || !checkParts(c, r.turnout, claimed) || sealed == nil:
 	case !bytes.Equal(r.turns.Tree().Root(), sealed.TurnsRoot):
 		c.find(WrongSeal, "the seal does not name the turns that were taken")
-	case len(sealed.Troubles) > 0 && r.everybodyHasVoted() && records.NoTurnLeft(r.record.Spec(), r.rollSize, &r.turns):
+	case len(sealed.Troubles) > 0 && r.everybodyHasVoted(sealed.TimeMs) && records.NoTurnLeft(r.record.Spec(), r.rollSize, &r.turns):
 		c.find(WrongSeal, "the seal warns of voters shut out, though everybody had voted")
 	case !records.TooFew(r.turnout, r.record.Spec()) && !isVersion2(r.record):
 		plan, withheld, err := r.census.Plan()

@@ -48,7 +48,7 @@ func withSiteOfEdition(t *testing.T, edition uint32, test func(*testing.T, *rowS
 
 // sign has the treasury pay for a write, with a registrar's word if it needs one.
 func (s *rowSite) sign(registrar ed25519.PrivateKey, w *api.Write) *api.SignedWrite {
-	if w.GetChangeRoll() == nil && w.GetRequest().GetRoll() == 0 {
+	if w.GetChangeRoll() == nil && w.GetSetElectorate() == nil && w.GetRequest().GetRoll() == 0 {
 		registrar = s.Treasury
 	}
 	return must(records.CountersignWrite(s.Treasury, registrar, s.Genesis.ID(), time.Now().Add(time.Minute), records.NewNonce(), w))

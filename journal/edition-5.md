@@ -65,7 +65,7 @@ Every replica checks and keeps each poll's dealings and shares, about 3.5 MB, so
 |---|---|---|
 | `work-store` | nobody: it is a digest | the shard, and each piece's `statement` |
 | `work-held` | a box | the network's id, the era, that digest, `time_ms`, and 1 if it is behind or else 0 |
-| `work-kept` | a replica | the network's id, the era, the blob's hash |
+| `work-kept` | a replica | the network's id, the era, the id of the piece's write |
 | `beat-with-crowds` | a gateway that names a crowded shard | what `beat-with-service` does, with `shards_crowded` after `shards_out` |
 
 A piece's `statement` is the digest that replicas attest today. So a word is of no use in another era, or for another job of the same number, or for another key or total.

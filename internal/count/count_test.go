@@ -41,24 +41,30 @@ func TestMotion(t *testing.T) {
 		quorum   uint64
 		want     bool
 	}{
-		{Motion{2, 1, 9}, "1/2", 12, true},
-		{Motion{2, 1, 9}, "1/2", 13, false},
-		{Motion{5, 5, 0}, "50%", 0, false},
-		{Motion{0, 0, 3}, "2/3", 0, false},
-		{Motion{20, 10, 5}, "2/3", 0, true},
-		{Motion{19, 10, 0}, "2/3", 0, false},
-		{Motion{20, 10, 0}, "66.7%", 0, false},
-		{Motion{1, 2, 0}, "1/3", 0, true},
-		{Motion{1, 0, 4}, "100%", 0, true},
-		{Motion{math.MaxUint64, math.MaxUint64 / 3, 9}, "75%", math.MaxUint64, true},
-		{Motion{math.MaxUint64 - 1, math.MaxUint64 / 3, 0}, "75%", 0, false},
+		{Motion{2, 1, 9, 0}, "1/2", 12, true},
+		{Motion{2, 1, 9, 0}, "1/2", 13, false},
+		{Motion{5, 0, 0, 10}, "1/2", 0, false},
+		{Motion{6, 0, 0, 10}, "1/2", 0, true},
+		{Motion{6, 1, 5, 10}, "1/2", 0, false},
+		{Motion{6, 1, 0, 9}, "2/3", 0, true},
+		{Motion{6, 1, 0, 10}, "2/3", 0, false},
+		{Motion{6, 1, 3, 1}, "2/3", 0, false},
+		{Motion{5, 5, 0, 0}, "50%", 0, false},
+		{Motion{0, 0, 3, 0}, "2/3", 0, false},
+		{Motion{20, 10, 5, 0}, "2/3", 0, true},
+		{Motion{19, 10, 0, 0}, "2/3", 0, false},
+		{Motion{20, 10, 0, 0}, "66.7%", 0, false},
+		{Motion{1, 2, 0, 0}, "1/3", 0, true},
+		{Motion{1, 0, 4, 0}, "100%", 0, true},
+		{Motion{math.MaxUint64, math.MaxUint64 / 3, 9, 0}, "75%", math.MaxUint64, true},
+		{Motion{math.MaxUint64 - 1, math.MaxUint64 / 3, 0, 0}, "75%", 0, false},
 	} {
 		majority, err := ParseShare(test.majority)
 		if err != nil || test.Carried(majority, test.quorum) != test.want {
 			t.Errorf("%+v: got the opposite, or %v", test, err)
 		}
 	}
-	same(t, "by default", []bool{Motion{5, 5, 0}.Carried(Share{}, 0), Motion{6, 5, 0}.Carried(Share{}, 0)}, []bool{false, true})
+	same(t, "by default", []bool{Motion{5, 5, 0, 0}.Carried(Share{}, 0), Motion{6, 5, 0, 0}.Carried(Share{}, 0)}, []bool{false, true})
 	same(t, "quorums", []uint64{Share{1, 3}.Of(99), Share{1, 3}.Of(100), Share{7, 7}.Of(math.MaxUint64)}, []uint64{33, 34, math.MaxUint64})
 }
 

@@ -53,14 +53,22 @@ func (s Share) Of(weight uint64) uint64 {
 }
 
 // A Motion is the weight of each answer to one.
-type Motion struct{ For, Against, Abstain uint64 }
+type Motion struct {
+	For, Against, Abstain uint64
+	// Base, if set, is the weight that the majority is of. If the answers weigh more, their weight takes its place.
+	Base uint64
+}
 
 // Carried says whether the motion has its quorum, and at least the majority's share of the votes for and
 // against. A majority of a half must be exceeded, so that a level vote fails. Abstentions count only for the quorum.
+// With a base, all of it that is not for the motion is against.
 func (m Motion) Carried(majority Share, quorum uint64) bool {
 	cast := sum(integer(m.For), integer(m.Against))
 	if m.For == 0 || sum(cast, integer(m.Abstain)).Cmp(integer(quorum)) < 0 {
 		return false
+	}
+	if m.Base > 0 {
+		m.Against = max(m.Base-min(m.Base, m.For), m.Against+m.Abstain)
 	}
 	part, whole := majority.Fraction()
 	if part == whole-part {
@@ -74,9 +82,9 @@ func (m Motion) Margin(majority Share, quorum uint64) (weight uint64, ok bool) {
 	was := m.Carried(majority, quorum)
 	turns := func(more uint64) bool {
 		if was {
-			return !Motion{m.For, m.Against + more, m.Abstain}.Carried(majority, quorum)
+			return !Motion{m.For, m.Against + more, m.Abstain, m.Base}.Carried(majority, quorum)
 		}
-		return Motion{m.For + more, m.Against, m.Abstain}.Carried(majority, quorum)
+		return Motion{m.For + more, m.Against, m.Abstain, m.Base}.Carried(majority, quorum)
 	}
 	var harmless uint64
 	for step := uint64(1) << 62; step > 0; step /= 2 {

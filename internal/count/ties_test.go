@@ -59,12 +59,14 @@ func TestAMotionsMargin(t *testing.T) {
 		majority       Share
 		quorum, margin uint64
 	}{
-		{Motion{13, 7, 0}, Share{}, 0, 6},
-		{Motion{7, 13, 7}, Share{}, 0, 7},
-		{Motion{13, 7, 0}, Share{2, 3}, 0, 1},
-		{Motion{20, 7, 0}, Share{2, 3}, 0, 4},
-		{Motion{20, 0, 3}, Share{}, 25, 2},
-		{Motion{20, 1, 0}, Share{1, 1}, 0, 0},
+		{Motion{13, 7, 0, 0}, Share{}, 0, 6},
+		{Motion{13, 2, 1, 40}, Share{}, 0, 8},
+		{Motion{13, 2, 1, 20}, Share{}, 0, 10},
+		{Motion{7, 13, 7, 0}, Share{}, 0, 7},
+		{Motion{13, 7, 0, 0}, Share{2, 3}, 0, 1},
+		{Motion{20, 7, 0, 0}, Share{2, 3}, 0, 4},
+		{Motion{20, 0, 3, 0}, Share{}, 25, 2},
+		{Motion{20, 1, 0, 0}, Share{1, 1}, 0, 0},
 	} {
 		if margin, ok := test.Margin(test.majority, test.quorum); ok != (test.margin > 0) || (ok && margin != test.margin) {
 			t.Errorf("%+v: got %d, %t", test, margin, ok)

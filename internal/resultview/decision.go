@@ -1,6 +1,8 @@
 package resultview
 
 import (
+	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -8,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/quorumglass/quorumglass/api"
+	counting "github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/count/blt"
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/display"
@@ -18,16 +21,33 @@ import (
 // A DecisionView is what a question decides. It is zero for one that only counts, and for any group's results.
 type DecisionView struct {
 	records.Declaration
-	Majority string `json:"majority,omitempty"`
-	Seats    uint32 `json:"seats,omitempty"`
-	Funds    uint64 `json:"funds,omitempty"`
-	Rule     string `json:"rule,omitempty"`
+	Majority string    `json:"majority,omitempty"`
+	Base     *BaseView `json:"base,omitempty"`
+	Seats    uint32    `json:"seats,omitempty"`
+	Funds    uint64    `json:"funds,omitempty"`
+	Rule     string    `json:"rule,omitempty"`
 	// Moves says what each stage of a transferable vote did.
 	Moves []string `json:"moves,omitempty"`
 
 	decision    observing.Decision
 	stages      StageTable
 	LacksQuorum bool `json:"-"`
+}
+
+// A BaseView is what a motion's majority was measured against, if not the votes for and against.
+type BaseView struct {
+	// Of is "present" or "roll".
+	Of string `json:"of"`
+	// Weight is the organiser's figure, or that of the ballots if they weighed more.
+	Weight json.Number `json:"weight"`
+}
+
+func newBaseView(job *api.Job, base *api.Question_Base) *BaseView {
+	if base == nil {
+		return nil
+	}
+	weight := max(base.Weight, job.GetFinal().GetTurnout().GetWeight())
+	return &BaseView{strings.ToLower(strings.TrimPrefix(base.Of.String(), "OF_")), Weighed(weight, counting.Decimals(job.Spec().GetWeightDecimals()))}
 }
 
 func newDecisionViews(job *api.Job, decisions []observing.Decision) (views []DecisionView) {
@@ -37,7 +57,7 @@ func newDecisionViews(job *api.Job, decisions []observing.Decision) (views []Dec
 		stages := StageTable{q.Options, d.Stages}
 		views = append(views, DecisionView{
 			Declaration: d.Declare(q.Options), Majority: q.Majority, Seats: q.Seats, Funds: q.Funds, Rule: q.Rule, Moves: stages.steps(),
-			decision: d, stages: stages, LacksQuorum: !records.QuorumMet(job),
+			Base: newBaseView(job, job.Spec().Questions[i].Base), decision: d, stages: stages, LacksQuorum: !records.QuorumMet(job),
 		})
 	}
 	return views
@@ -76,6 +96,10 @@ func (v DecisionView) motionVerdict() string {
 	verdict := "Not carried"
 	if *v.Carried {
 		verdict = "Carried"
+	}
+	if v.Base != nil {
+		whom := map[string]string{"present": "present", "roll": "on the roll"}[v.Base.Of]
+		return fmt.Sprintf("%s: it needed %s of the %s %s, by the organiser's count", verdict, cmp.Or(v.Majority, "over half"), v.Base.Weight, whom)
 	}
 	if v.Majority == "" {
 		return verdict

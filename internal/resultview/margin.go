@@ -26,7 +26,7 @@ func marginsOf(result *observing.Result) (sentences []string) {
 		case q.Kind == api.Question_KIND_MOTION:
 			majority, _ := records.Majority(q) // or there would be no result
 			ayes, noes := uint64(outcome.Totals[0]), uint64(outcome.Totals[1])
-			if margin, ok := (counting.Motion{For: ayes, Against: noes, Abstain: weight - min(weight, ayes+noes)}).Margin(majority, spec.Quorum); ok {
+			if margin, ok := (counting.Motion{For: ayes, Against: noes, Abstain: weight - min(weight, ayes+noes), Base: q.GetBase().GetWeight()}).Margin(majority, spec.Quorum); ok {
 				add(fmt.Sprintf("margin of further votes that would turn %q", view.Text), margin, "")
 			}
 		case !hasGap || q.Kind == api.Question_KIND_STV: // where any stage may be the closest

@@ -248,6 +248,8 @@ export interface Question {
   seats?: number;
   funds?: number | string;
   majority?: string;
+  /** What that is a part of, in units of weight, if not of the votes for and against. */
+  base?: { of: "present" | "roll"; weight: number };
   rule?: "scottish" | "meek";
 }
 
@@ -351,6 +353,8 @@ export interface QuestionResult {
   /** Only for a motion. */
   carried?: boolean;
   majority?: string;
+  /** What that was measured against: the organiser's figure, or the ballots' weight if that is more. */
+  base?: { of: "present" | "roll"; weight: number };
   seats?: number;
   funds?: number | string;
   /** What the winners cost, if anything. */

@@ -24,11 +24,12 @@ function newerFieldsOf({ points, costs, maxCost, categories }) {
 }
 
 /** The fields that say who wins, as an organiser writes them. */
-function decidersOf(kind, { seats, funds, majority, rule }) {
+function decidersOf(kind, { seats, funds, majority, base, rule }) {
   return {
     ...(seats && { seats }),
     ...(funds && { funds: exactly(funds) }),
     ...(majority && { majority: `${majority.numerator}/${majority.denominator}`.replace(/\/100$/, "%") }),
+    ...(base && { base: { of: nameOf(base.of).toLowerCase(), weight: Number(base.weight) } }),
     ...(kind === "stv" && { rule: rule ? nameOf(rule).toLowerCase() : "scottish" }),
   };
 }
@@ -59,8 +60,17 @@ export function groupNamesOf({ groups = [], breakdowns, usedBreakdowns = [] }) {
 
 /** Those of them that have the voters of a cell. Its lowest digit is for the first breakdown. */
 export function groupsOfCell({ groups, breakdowns, usedBreakdowns = [] }, cell) {
-  const placeOf = (used) => breakdowns.slice(0, used).reduce((product, before) => product * before.groups.length, 1);
-  return groups ? [groups[cell]] : usedBreakdowns.map((used) => breakdowns[used].groups[Math.floor(cell / placeOf(used)) % breakdowns[used].groups.length]);
+  return groups ? [groups[cell]] : usedBreakdowns.map((used) => breakdowns[used].groups[groupIn(breakdowns, used, cell)]);
+}
+
+function groupIn(breakdowns, which, cell) {
+  const place = breakdowns.slice(0, which).reduce((product, before) => product * before.groups.length, 1);
+  return Math.floor(cell / place) % breakdowns[which].groups.length;
+}
+
+/** Whether the passes of a cell meet a contest's limits. With none, all do. */
+export function meetsLimits(limits, breakdowns, cell) {
+  return (limits ?? []).every(({ breakdown = 0, groups }) => groups.includes(groupIn(breakdowns, breakdown, cell)));
 }
 
 /** All of a JobSpec that a voter is shown. */
@@ -73,12 +83,12 @@ export function describe(spec) {
   return { title, description, organiser, contact, questions: questionsOf(spec), shuffle, groups: groupNamesOf(spec), opensMs, closesMs, committee, threshold, isWeighted, changes, ...more };
 }
 
-/** How many voters the roll has, which turnout is a part of. Spare voter numbers, and those of members who had left, are not among them. */
+/** How many voters the roll has, or a contest's part of it, which turnout is a part of. Spare voter numbers, and those of members who had left, are not among them. */
 export function rollSizeOf(job) {
-  const { roll, rollBeginsEmpty, rollSize, maxVoters } = job.requested.spec;
-  const { size = roll || rollBeginsEmpty ? 0 : (rollSize ?? maxVoters), vacant = 0 } = job.final?.roll ?? job.roll ?? {};
+  const { roll, rollBeginsEmpty, rollSize, maxVoters, electorate: requested } = job.requested.spec;
+  const { size = roll || rollBeginsEmpty ? 0 : (rollSize ?? maxVoters), vacant = 0, electorate = requested } = job.final?.roll ?? job.roll ?? {};
   const { ballots = 0 } = job.final?.turnout ?? job.turnout ?? {};
-  return Math.max(size - vacant, Math.min(ballots, size));
+  return electorate ? Math.max(electorate.size, ballots) : Math.max(size - vacant, Math.min(ballots, size));
 }
 
 const stageRanks = { Drawing: 0, KeyGen: 1, Voting: 2, Decrypting: 3, Complete: 4, Failed: 4 };

@@ -66,7 +66,8 @@ export async function resultOf(job, { counts, rankings }, signal = undefined) {
   const questions = [];
   for (const question of questionsOf(spec)) {
     const outcome = nextOutcome(question, weight);
-    questions.push({ ...layOut(question, outcome, weighed), ...(await decide(question, { ...outcome, rankings }, poll)) });
+    const base = question.base && { base: { of: question.base.of, weight: weighed(Math.max(question.base.weight, weight)) } };
+    questions.push({ ...layOut(question, outcome, weighed), ...(await decide(question, { ...outcome, rankings }, poll)), ...base });
   }
   const breakdownOf = usedBreakdowns.flatMap((used) => breakdowns[used].groups.map(() => breakdowns.length > 1 && breakdowns[used].name));
   const groups = groupNamesOf(spec).map((group, i) => {

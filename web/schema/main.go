@@ -58,6 +58,10 @@ var wanted = []struct {
 	{new(api.Question), whole},
 	{new(api.Question_Category), whole},
 	{new(api.Question_Majority), whole},
+	{new(api.Question_Base), whole},
+	{new(api.Electorate), whole},
+	{new(api.Electorate_Limit), whole},
+	{new(api.ElectorateSet), "size"},
 	{new(api.Details), whole},
 	{new(api.Details_Option), whole},
 	{new(api.Drawn), "timeMs beacon committee jobDigest"},
@@ -82,7 +86,7 @@ var wanted = []struct {
 	{new(api.Final), "timeMs failure counts shares turnout batchesSigned roll"},
 	{new(api.Share), "member value proofHash"},
 	{new(api.Turnout), "ballots weight groups groupWeights"},
-	{new(api.Roll), "size vacant"},
+	{new(api.Roll), "size vacant electorate"},
 	{new(api.Payment), "refund"},
 }
 
@@ -140,11 +144,8 @@ func fieldsOf(message protoreflect.MessageDescriptor, names string) (fields []pr
 	return fields
 }
 
-// unbuilt are the fields that no edition takes yet. Without them the module refuses a request that has one, by its digest.
-var unbuilt = []protoreflect.Name{"draw_window_ms", "electorate", "base"}
-
 func isWanted(field protoreflect.FieldDescriptor, names string) bool {
-	return (names == whole && !slices.Contains(unbuilt, field.Name())) || slices.Contains(strings.Fields(names), field.JSONName())
+	return names == whole || slices.Contains(strings.Fields(names), field.JSONName())
 }
 
 func describe(field protoreflect.FieldDescriptor) string {

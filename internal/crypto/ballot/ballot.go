@@ -11,12 +11,14 @@ import (
 )
 
 // A Poll is a job that has its key: all that it takes to make and check
-// ballots. Every field must be set. It is safe for concurrent use.
+// ballots. Every field but the last must be set. It is safe for concurrent use.
 type Poll struct {
 	Job       *bfv.Job
 	Key       *bfv.Key
 	Number    uint64 // the job's number on the ledger, below 2^56
 	Registrar ed25519.PublicKey
+	// Admits, if set, says which cells of the roll may vote.
+	Admits func(cell uint32) bool
 }
 
 // A Ballot is what is left of a ballot once it has been verified.

@@ -187,7 +187,7 @@ func jobOf(w openWrite, outcome *api.Outcome) uint64 {
 	if w.GetRequest() != nil || w.GetMakeRoll() != nil {
 		return outcome.GetJob()
 	}
-	return cmp.Or(w.GetCancel().GetJob(), w.GetRevoke().GetJob(), w.GetEnlarge().GetJob(), w.GetChangeRoll().GetRoll(), w.GetMove().GetJob())
+	return cmp.Or(w.GetCancel().GetJob(), w.GetRevoke().GetJob(), w.GetEnlarge().GetJob(), w.GetChangeRoll().GetRoll(), w.GetMove().GetJob(), w.GetSetElectorate().GetJob())
 }
 
 var errNotLogged = FalseAnswer(errors.New("the log does not show the write that it claims to have made"))
@@ -211,7 +211,7 @@ func (c *Client) prove(ctx context.Context, g *Gateway, w openWrite, outcome *ap
 		if outcome.GetLeaf() != 0 {
 			return true, c.proveLeaf(ctx, g, w, outcome)
 		}
-	case *api.Write_MakeRoll, *api.Write_ChangeRoll, *api.Write_Move:
+	case *api.Write_MakeRoll, *api.Write_ChangeRoll, *api.Write_Move, *api.Write_SetElectorate:
 		return true, c.proveLeaf(ctx, g, w, outcome)
 	case *api.Write_Unlock:
 		return true, c.proveUnlock(ctx, g, action.Unlock)

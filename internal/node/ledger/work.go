@@ -104,7 +104,8 @@ func (n *node) keptStatement(work *api.Work, hash replica.Hash) (authority.State
 	case w.ExpiresMs > n.replica.Now().Add(records.MaxLifetime).UnixMilli():
 		return nil, api.Refuse(api.Reason_REASON_MALFORMED, "the write would outlive a blob that nothing names")
 	}
-	return n.scope.WorkKept(hash[:]), nil
+	id := records.WriteID(work.Pieces[0].Write)
+	return n.scope.WorkKept(id[:]), nil
 }
 
 // attestKept says only that this replica holds a blob. It is the boxes who vouch for what is in it.

@@ -59,3 +59,13 @@ func TestAFieldOfTheFifthEditionThatVersion31PassesOverIsPassedOver(t *testing.T
 		}
 	}
 }
+
+func TestACommandInAnotherEncodingIsSaidToBePadded(t *testing.T) {
+	own, _ := Encode(&rulespb.Command{Kind: &rulespb.Command_Beats{Beats: &rulespb.Beats{Beats: []*api.Beat{{TimeMs: 1, LogRead: 2}}}}})
+	swapped := slices.Concat(own[:len(own)-4], own[len(own)-2:], own[len(own)-4:len(own)-2])
+	for data, want := range map[string]bool{string(own): false, string(swapped): true} {
+		if command, padded, err := new(Checker).DecodeEntry([]byte(data)); err != nil || padded != want || command.GetBeats().Beats[0].TimeMs != 1 {
+			t.Errorf("%x gives %v, padded %t, %v", data, command, padded, err)
+		}
+	}
+}

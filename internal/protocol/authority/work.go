@@ -47,7 +47,7 @@ func (c *Checker) demandsOfWork(command *rulespb.Work, jobs Jobs) ([]demand, err
 	case len(work.Pieces) != 1:
 		return nil, api.Refuse(api.Reason_REASON_MALFORMED, "a piece that the replicas keep must come alone")
 	}
-	kept := c.scope.WorkKept(records.AttachmentHash(command.Writes[0].Write))
+	kept := c.scope.WorkKept(command.Writes[0].Id)
 	holders, err := c.demandsOfReplicas(c.genesis.Attesters(), command.Attestations, func(int) Statement { return kept })
 	if err != nil {
 		return nil, err

@@ -51,7 +51,7 @@ func TestWorkNeedsEveryWordAndSignature(t *testing.T) {
 		"an unsigned piece":     {unsigned, func(w *rulespb.Work) { w.Work.Pieces[0].Write.Signature[0]++ }},
 		"an unsigned result":    {unsigned, func(w *rulespb.Work) { w.Work.Publishes[0].Signature[0]++ }},
 		"one attestation":       {unsigned, func(w *rulespb.Work) { w.Attestations = w.Attestations[1:] }},
-		"another blob's":        {unsigned, func(w *rulespb.Work) { w.Attestations[0] = Attest(keyOf(1), 1, c.scope.WorkKept(nil)) }},
+		"another write's":       {unsigned, func(w *rulespb.Work) { w.Attestations[0] = Attest(keyOf(1), 1, c.scope.WorkKept(hash)) }},
 		"a piece with no write": {malformed, func(w *rulespb.Work) { w.Work.Pieces[0].Write = nil }},
 		"a second piece attested": {malformed, func(w *rulespb.Work) {
 			w.Work.Pieces = append(w.Work.Pieces, w.Work.Pieces[0])
@@ -64,8 +64,9 @@ func TestWorkNeedsEveryWordAndSignature(t *testing.T) {
 				Words:     []*api.WorkWord{{Keeper: 1, TimeMs: 5}, {Keeper: 3, TimeMs: 5, Behind: true}},
 				Publishes: []*api.SignedWrite{sign(&api.Write{Action: &api.Write_Publish{Publish: &api.Publish{Job: 2}}})},
 			},
-			Attestations: []*rulespb.Attestation{Attest(keyOf(1), 1, c.scope.WorkKept(hash)), Attest(keyOf(2), 2, c.scope.WorkKept(hash))},
 		}
+		id := records.WriteID(work.Work.Pieces[0].Write)
+		work.Attestations = []*rulespb.Attestation{Attest(keyOf(1), 1, c.scope.WorkKept(id[:])), Attest(keyOf(2), 2, c.scope.WorkKept(id[:]))}
 		signWords(work.Work, c.scope)
 		test.alter(work)
 		data, _ := Encode(&rulespb.Command{Kind: &rulespb.Command_Work{Work: work}})

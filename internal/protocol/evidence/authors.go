@@ -93,6 +93,12 @@ func deedsOf(job *api.Job, event *api.Event) (deeds []deed) {
 	case *api.Event_Moved:
 		move := &api.Move{Job: id, Number: kind.Moved.GetNumber(), ClosesMs: kind.Moved.GetClosesMs()}
 		return []deed{{what: "the move of the close", author: job.GetRequested().GetRequester(), write: &api.Write{Action: &api.Write_Move{Move: move}}}}
+	case *api.Event_ElectorateSet:
+		return []deed{electorateDeed(id, registrar, kind.ElectorateSet, event)}
+	case *api.Event_Sealed:
+		if set := job.GetFinal().GetRoll().GetElectorate(); set != nil {
+			return []deed{electorateDeed(id, registrar, set, event)}
+		}
 	case *api.Event_Unlocked:
 		unlock := &api.Unlock{Job: id, ReleaseHash: kind.Unlocked.GetReleaseHash()}
 		return []deed{{what: "the release", author: at(event.Signed, 0).GetSigner(), write: &api.Write{Action: &api.Write_Unlock{Unlock: unlock}}}}
@@ -129,6 +135,12 @@ func rollChangeDeed(changed *api.RollChanged, payer []byte) deed {
 			Generations: change.Generations, ListDigest: change.ListDigest,
 		})
 	}}
+}
+
+// electorateDeed may be anybody's too.
+func electorateDeed(id uint64, registrar []byte, set *api.ElectorateSet, event *api.Event) deed {
+	write := &api.SetElectorate{Job: id, Registrar: registrar, RollRevision: set.GetRollRevision(), Size: set.GetSize()}
+	return deed{what: "the size of the electorate", author: at(event.Signed, 0).GetSigner(), write: &api.Write{Action: &api.Write_SetElectorate{SetElectorate: write}}}
 }
 
 func custodyDeed(c *api.Custody) deed {

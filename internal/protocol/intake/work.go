@@ -53,9 +53,10 @@ func (s Scope) WorkHeld(store WorkStore, word *api.WorkWord) []byte {
 	return begin("work-held", s.Network[:], s.Era[:], store[:]).numbers(uint64(word.GetTimeMs()), behind).message()
 }
 
-// WorkKept is what a replica attests of a piece that must last: that it holds the blob with this hash.
-func (s Scope) WorkKept(hash []byte) []byte {
-	return begin("work-kept", s.Network[:], s.Era[:], hash).message()
+// WorkKept is what a replica attests of a piece that must last: that it holds the attachment of the write with this id.
+// A word on the bare hash could be kept until the blob was swept, and then be used with a later write.
+func (s Scope) WorkKept(write []byte) []byte {
+	return begin("work-kept", s.Network[:], s.Era[:], write).message()
 }
 
 // RowOfPiece names a piece's attachment in a box's store, and in a fetch. Such a row is in no bundle and no sum.

@@ -17,6 +17,8 @@ func registrarOf(w *api.Write) []byte {
 	switch {
 	case w.GetChangeRoll() != nil:
 		return append([]byte{}, w.GetChangeRoll().Registrar...)
+	case w.GetSetElectorate() != nil:
+		return append([]byte{}, w.GetSetElectorate().Registrar...)
 	case w.GetRequest().GetRoll() != 0:
 		return append([]byte{}, w.GetRequest().Registrar...)
 	}

@@ -145,7 +145,7 @@ func Majority(q *api.Question) (count.Share, error) {
 func decideMotion(q *api.Question, totals []int64) (Decision, error) {
 	majority, err := Majority(q)
 	// The quorum is the whole poll's, and is applied to every kind alike.
-	carried := count.Motion{For: uint64(totals[0]), Against: uint64(totals[1])}.Carried(majority, 0)
+	carried := count.Motion{For: uint64(totals[0]), Against: uint64(totals[1]), Abstain: uint64(totals[2]), Base: q.GetBase().GetWeight()}.Carried(majority, 0)
 	return Decision{Carried: &carried}, err
 }
 

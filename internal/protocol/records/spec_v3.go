@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"math"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -22,8 +21,11 @@ const Version = 3
 const MaxWeightDecimals = 6
 
 func cryptoSpecV3(profile bfv.Profile, id uint64, spec *api.JobSpec) (*bfv.Spec, error) {
-	if spec.Version != Version {
-		return nil, invalid("the poll is of version %d, and this build knows only up to %d", spec.Version, Version)
+	switch needed := VersionFor(spec); {
+	case spec.Version > LatestVersion:
+		return nil, invalid("the poll is of version %d, and this build knows only up to %d", spec.Version, LatestVersion)
+	case spec.Version != needed:
+		return nil, invalid("the poll is of version %d, and what it asks for is of version %d", spec.Version, needed)
 	}
 	questions, policy := Questions(spec), Policy(spec)
 	err := cmp.Or(checkLimits(spec, MaxRollSize), checkLimitsV3(spec), CheckRoll(spec.RollSize, spec.ListDigest, spec.Breakdowns), Refusal(question.Check(questions)))
@@ -33,7 +35,7 @@ func cryptoSpecV3(profile bfv.Profile, id uint64, spec *api.JobSpec) (*bfv.Spec,
 	if err := policy.Check(); err != nil {
 		return nil, invalid("%v", err)
 	}
-	if err := cmp.Or(checkLabels(spec), checkDecisions(spec), checkTexts(spec), checkGateways(spec.Gateways, genesis.CheckGateways)); err != nil {
+	if err := cmp.Or(checkLabels(spec), checkElectorate(spec), checkDecisions(spec), checkTexts(spec), checkGateways(spec.Gateways, genesis.CheckGateways)); err != nil {
 		return nil, err
 	}
 	plain := bfv.Spec{
@@ -54,8 +56,8 @@ func cryptoSpecV3(profile bfv.Profile, id uint64, spec *api.JobSpec) (*bfv.Spec,
 
 func checkLimitsV3(spec *api.JobSpec) error {
 	switch earliest, latest := spec.CloseRange(); {
-	case spec.DrawWindowMs != 0 || spec.Electorate != nil || slices.ContainsFunc(spec.Questions, func(q *api.Question) bool { return q.GetBase() != nil }):
-		return invalid("this build takes no poll with a draw window, an electorate or a base for its majority")
+	case spec.DrawWindowMs != 0 && (spec.DrawWindowMs < MinWindow.Milliseconds() || spec.DrawWindowMs > MaxDuration.Milliseconds()):
+		return invalid("the draw window must last from %v to %d days", MinWindow, int(MaxDuration.Hours()/24))
 	case len(spec.Groups) > 0:
 		return invalid("a poll of version 3 has breakdowns in place of groups")
 	case spec.Roll != 0 && (spec.RollSize != 0 || spec.RollBeginsEmpty || len(spec.ListDigest) > 0):
@@ -87,14 +89,14 @@ func checkLimitsV3(spec *api.JobSpec) error {
 // checkDecisions checks the fields that say who wins, on which no ballot depends.
 func checkDecisions(spec *api.JobSpec) error {
 	for i, q := range spec.Questions {
-		if fault := decisionFault(q); fault != "" {
+		if fault := decisionFault(q, spec.MaxWeight); fault != "" {
 			return invalid("question %d %s", i+1, fault)
 		}
 	}
 	return nil
 }
 
-func decisionFault(q *api.Question) string {
+func decisionFault(q *api.Question, maxWeight uint64) string {
 	pick, borda := q.Kind == api.Question_KIND_UNSPECIFIED, q.Kind == api.Question_KIND_BORDA
 	motion, stv := q.Kind == api.Question_KIND_MOTION, q.Kind == api.Question_KIND_STV
 	switch {
@@ -104,6 +106,10 @@ func decisionFault(q *api.Question) string {
 		return "has a majority, which only a motion can"
 	case q.Majority != nil && (q.Majority.Numerator == 0 || q.Majority.Numerator > q.Majority.Denominator):
 		return "needs a majority above 0 and no more than 1"
+	case q.Base != nil && (!motion || (q.Base.Of != api.Question_Base_OF_PRESENT && q.Base.Of != api.Question_Base_OF_ROLL)):
+		return "has a base, so it must be a motion whose majority is of those present or of the roll"
+	case q.Base != nil && (q.Base.Weight == 0 || q.Base.Weight > maxWeight):
+		return "needs a base above 0, and no more than the weight that the poll can hold"
 	case q.Rule != api.Question_RULE_UNSPECIFIED && (!stv || q.Rule != api.Question_RULE_MEEK):
 		return "has a counting rule that its kind does not know"
 	case q.Seats > 0 && !(pick || borda || stv || q.Kind == api.Question_KIND_RANKING):

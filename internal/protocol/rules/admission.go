@@ -13,7 +13,7 @@ import (
 func (s *State) checkServable(spec *api.JobSpec, params *bfv.Params) error {
 	const invalid = api.Reason_REASON_INVALID_JOB
 	switch {
-	case spec.Version != records.Version:
+	case spec.Version == 0:
 		return Lasting(api.Refuse(invalid, "this network takes only polls of version %d; upgrade the program that asks", records.Version))
 	case params.Decrypted > bfv.NarrowSlots && !s.genesis.AllowsWide(s.settings):
 		return api.Refuse(invalid, "%s: %d values, where the limit is %d", bfv.TooWide, params.Decrypted, bfv.NarrowSlots)

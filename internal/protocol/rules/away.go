@@ -2,11 +2,12 @@ package rules
 
 import (
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
-// planHeartbeat has something to do only for an operator that is away, or whose time
-// aside is over. Nothing else makes one present again.
+// planHeartbeat has something to do only for an operator that is away, whose time
+// aside is over, or that has changed its edition. Nothing else makes one present again.
 func (s *State) planHeartbeat(identity []byte, heartbeat *api.Heartbeat, now int64) (plan, error) {
 	op, err := s.registered(identity)
 	switch {
@@ -16,12 +17,38 @@ func (s *State) planHeartbeat(identity []byte, heartbeat *api.Heartbeat, now int
 		return refuse(api.Reason_REASON_MALFORMED, "the network follows edition %d of the rules; upgrade this operator", s.edition)
 	case !op.Away && op.AsideUntilMs != 0 && op.AsideUntilMs <= now:
 		return will(0, func() { s.setAside(copyOperator(op), 0) }), nil
-	case !op.Away:
+	case !op.Away && s.editionAfter(op, heartbeat, now) == op.Edition:
 		return done(0), nil
 	}
 	return will(0, func() {
-		s.amend(op, func(op *api.Operator) { op.Away, op.Dormant, op.PresentSinceMs = false, false, s.step.now })
+		s.amend(op, func(op *api.Operator) {
+			edition := s.editionAfter(op, heartbeat, s.step.now)
+			if edition < op.Edition {
+				op.EditionFellMs = s.step.now
+			}
+			if op.Edition = edition; op.Away {
+				op.Away, op.Dormant, op.PresentSinceMs = false, false, s.step.now
+			}
+		})
 	}), nil
+}
+
+// editionAfter returns what an operator's record says of its edition after a heartbeat. Those
+// are free, and can be replayed, so one that has fallen must wait before it rises again.
+func (s *State) editionAfter(op *api.Operator, heartbeat *api.Heartbeat, now int64) uint32 {
+	switch said := min(heartbeat.GetLatestEdition(), s.edition); {
+	case said < FifthEdition:
+		return 0
+	case said > op.Edition && op.EditionFellMs != 0 && now < op.EditionFellMs+s.genesis.AwayAfterMs:
+		return op.Edition
+	default:
+		return said
+	}
+}
+
+// canServe reports whether an operator's build can read a request.
+func canServe(op *api.Operator, spec *api.JobSpec) bool {
+	return spec.Version < records.LatestVersion || op.Edition >= FifthEdition
 }
 
 // planAway marks the operators that k replicas have lately found silent. Those

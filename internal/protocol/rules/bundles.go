@@ -135,6 +135,8 @@ func (j *openJob) judgeRow(row *api.Row) api.Reason {
 		return api.Reason_REASON_ALREADY_VOTED
 	case row.Turn > spec.Changes || !j.census.HasCell(row.Cell) || !records.Admits(spec, j.record.Roll.GetSize(), row.Serial):
 		return api.Reason_REASON_INELIGIBLE
+	case !records.InElectorate(spec, row.Cell):
+		return api.Reason_REASON_INELIGIBLE
 	case row.Turn > 0 && !j.turns.Has(row.Serial, row.Turn-1):
 		return api.Reason_REASON_TOO_EARLY
 	case j.record.NeedsCurrentPass(row.Turn) && j.hasRevoked(row):

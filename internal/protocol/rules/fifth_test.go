@@ -109,24 +109,55 @@ func TestASealOfEdition5CountsWhomTheCapKeptOut(t *testing.T) {
 	}
 }
 
-// No edition takes a field whose rules are not built.
-func TestUnbuiltFieldsAreRefused(t *testing.T) {
-	for edition, want := range map[uint32]string{rules.ThirdEdition: "Malformed", rules.FourthEdition: "Malformed", rules.FifthEdition: "InvalidJob"} {
+func TestFieldsOfEdition5AreRefusedBeforeIt(t *testing.T) {
+	for _, edition := range []uint32{rules.ThirdEdition, rules.FourthEdition} {
 		w := worldOfEdition(t, edition)
 		for _, add := range []func(*api.JobSpec){
 			func(spec *api.JobSpec) { spec.DrawWindowMs = time.Hour.Milliseconds() },
 			func(spec *api.JobSpec) { spec.Electorate = new(api.Electorate) },
 			func(spec *api.JobSpec) { spec.Questions[0].Base = new(api.Question_Base) },
 		} {
-			for _, version := range []uint32{0, records.Version, records.Version + 1} {
+			for _, version := range []uint32{0, records.Version, records.LatestVersion} {
 				spec := w.specV3()
 				spec.Version = version
 				add(spec)
-				w.expectRefusal(w.request("alice", spec), want)
+				w.expectRefusal(w.request("alice", spec), "Malformed")
 			}
 		}
-		set := &api.SetElectorate{Job: w.keyed(w.specV3()), Registrar: keyOf("registrar"), Size: 1}
-		w.expectRefusal(w.write(keyOf("registrar"), &api.Write{Action: &api.Write_SetElectorate{SetElectorate: set}}), "Malformed")
+		bare := w.specV3()
+		bare.Version = records.LatestVersion
+		w.expectRefusal(w.request("alice", bare), "InvalidJob")
+		w.expectRefusal(w.setElectorate(w.keyed(w.specV3()), 0, 1), "Malformed")
+	}
+}
+
+func TestADrawWindowTakesThePlaceOfTheNetworks(t *testing.T) {
+	w := worldOfEdition(t, rules.FifthEdition)
+	request := func(window time.Duration) *rulespb.Command {
+		spec := w.specV3()
+		spec.DrawWindowMs = window.Milliseconds()
+		return w.request("alice", spec)
+	}
+	w.expectRefusal(request(-time.Second), "InvalidJob")
+	w.expectRefusal(request(records.MaxDuration+time.Second), "InvalidJob")
+	usual, patient, untilItsClose := w.must(request(0)).Job, w.must(request(45*time.Second)).Job, w.must(request(time.Hour)).Job
+	if job := w.disk.job(untilItsClose); job.DeadlineMs != job.ClosesMs() {
+		t.Errorf("its draw is due at %d, and it closes at %d", job.DeadlineMs, job.ClosesMs())
+	}
+	w.pass(44 * time.Second)
+	w.must(draw(usual, patient))
+	if w.disk.job(usual).Final.GetFailure() != api.Failure_FAILURE_RANDOMNESS_TIMEOUT || w.disk.job(patient).Drawn == nil {
+		t.Errorf("the polls are %v and %v", w.disk.job(usual).Stage, w.disk.job(patient).Stage)
+	}
+}
+
+func TestAPaddedCommandIsATickFromEdition5(t *testing.T) {
+	for edition, paid := range map[uint32]uint64{rules.FourthEdition: 7, rules.FifthEdition: 0} {
+		w := worldOfEdition(t, edition)
+		result := w.state.Apply(rules.Entry{Time: w.now, Command: w.transfer("alice", "carol", 7), Padded: true})
+		if got := w.state.Balance(keyOf("carol")); got != paid || (result.Err == nil) != (paid > 0) {
+			t.Errorf("edition %d paid %d, with %v", edition, got, result.Err)
+		}
 	}
 }
 

@@ -72,7 +72,7 @@ func (w *world) checkJob(j, before *api.Job) {
 	var leaves []uint64
 	logged := new(api.Job)
 	for at, event := range w.log {
-		note := event.GetEnlarged() != nil || event.GetLost() != nil || event.GetRevoked() != nil || event.GetLeftInLine() != nil
+		note := event.GetEnlarged() != nil || event.GetLost() != nil || event.GetRevoked() != nil || event.GetLeftInLine() != nil || event.GetElectorateSet() != nil
 		if event.Job == j.Id && event.GetBatch() == nil && !note {
 			leaves = append(leaves, uint64(at))
 			milestone := &api.Job{

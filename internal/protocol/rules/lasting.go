@@ -42,7 +42,7 @@ func (e *UnlessLoggedError) Error() string { return e.Refusal.Error() }
 func (e *UnlessLoggedError) Unwrap() error { return e.Refusal }
 
 // Made returns the name and the outcome of the transfer, request, cancellation, revocation, enlargement,
-// amendment, roll, change to a roll or move that logged a leaf. For any other leaf the outcome is nil.
+// amendment, roll, change to a roll, move or electorate that logged a leaf. For any other leaf the outcome is nil.
 func Made(network [32]byte, event *api.Event, leaf uint64) (name [32]byte, outcome *api.Outcome, err error) {
 	switch kind := event.Kind.(type) {
 	case *api.Event_Transferred:
@@ -62,7 +62,7 @@ func Made(network [32]byte, event *api.Event, leaf uint64) (name [32]byte, outco
 			name, err = writeBehind(network, event, nil, nil)
 			return name, &api.Outcome{Job: event.Job}, err
 		}
-	case *api.Event_RollMade, *api.Event_RollChanged, *api.Event_Moved:
+	case *api.Event_RollMade, *api.Event_RollChanged, *api.Event_Moved, *api.Event_ElectorateSet:
 		name, err = writeBehind(network, event, nil, nil)
 		return name, &api.Outcome{Job: max(event.Job, event.GetRollMade().GetRoll().GetId(), event.GetRollChanged().GetRoll()), Leaf: leaf}, err
 	}
@@ -97,7 +97,7 @@ func amendmentName(network [32]byte, amendment *api.Amendment) [32]byte {
 func (s *State) planExpired(w *rulespb.Write, now int64) (plan, error) {
 	expired := api.Refuse(api.Reason_REASON_EXPIRED, "the write expired at %s, and ledger time is %s", clock(w.Write.GetExpiresMs()), clock(now))
 	switch action := w.Write.GetAction().(type) {
-	case *api.Write_Transfer, *api.Write_Request, *api.Write_MakeRoll, *api.Write_ChangeRoll, *api.Write_Move:
+	case *api.Write_Transfer, *api.Write_Request, *api.Write_MakeRoll, *api.Write_ChangeRoll, *api.Write_Move, *api.Write_SetElectorate:
 		return plan{}, &UnlessLoggedError{Name: hash(w.Id), Refusal: expired}
 	case *api.Write_Amend:
 		if action.Amend.GetNumber() > s.amended.GetNumber() {

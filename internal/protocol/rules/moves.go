@@ -63,8 +63,11 @@ func (j *openJob) checkMove(signer []byte, move *api.Move, now int64) error {
 	return nil
 }
 
-// everybodyHasVoted reports whether no voter on the roll has a turn left.
+// everybodyHasVoted reports whether no voter on the roll, or in a contest's part of it, has a turn left.
 func (j *openJob) everybodyHasVoted() bool {
+	if record := j.record; record.Spec().Electorate != nil {
+		return records.AllOfContestVoted(record.Spec(), record.ElectorateNow(), record.Roll.Revision, record.Turnout.Ballots)
+	}
 	return j.roll != nil && !j.roll.record.BeganEmpty && j.record.Spec().Changes == 0 && j.turns.HasAllBelow(j.record.Roll.Size)
 }
 

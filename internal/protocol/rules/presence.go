@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 const (
@@ -42,23 +43,34 @@ func (s *State) retireAbsent() {
 // checkCommittee refuses a request for which a committee that can work is unlikely to be drawn.
 func (s *State) checkCommittee(spec *api.JobSpec) error {
 	registry := s.registryFor(spec).drawn
-	if eligible := registry.Eligible(); eligible < int(spec.Committee) {
+	eligible := registry.Eligible()
+	if s.someCannotServe(spec) && (eligible < int(spec.Committee) || s.badDraws(registry, spec) > badDrawsAllowed) {
+		return api.Refuse(api.Reason_REASON_NETWORK_FULL,
+			"a contest, or a majority of those present or of the roll, needs operators of version 4, and %d have yet to upgrade; ask for a smaller committee, or wait for them", s.roster.outdated)
+	}
+	if eligible < int(spec.Committee) {
 		return api.Refuse(api.Reason_REASON_NETWORK_FULL, "only %d operators can be drawn, for a committee of %d; ask for a smaller one, or wait for more", eligible, spec.Committee)
 	}
 	if s.roster.away == 0 {
 		return nil
 	}
-	bad := 0
-	for trial := range uint32(trialDraws) {
-		committee, _ := registry.Draw(&api.Requested{Spec: spec}, &api.Beacon{Signature: binary.BigEndian.AppendUint32(nil, trial)})
-		present := slices.DeleteFunc(committee, func(identity []byte) bool { return s.Operator(identity).Away })
-		if len(present) < int(spec.Threshold) {
-			bad++
-		}
-	}
-	if bad > badDrawsAllowed {
+	if bad := s.badDraws(registry, spec); bad > badDrawsAllowed {
 		return api.Refuse(api.Reason_REASON_NETWORK_FULL,
 			"operators with over half of the stake are away, and %d of %d trial committees had fewer than %d members present; wait for them to return", bad, trialDraws, spec.Threshold)
 	}
 	return nil
+}
+
+// badDraws counts the trial committees that have too few members who could work.
+func (s *State) badDraws(registry *records.Registry, spec *api.JobSpec) (bad int) {
+	for trial := range uint32(trialDraws) {
+		committee, _ := registry.Draw(&api.Requested{Spec: spec}, &api.Beacon{Signature: binary.BigEndian.AppendUint32(nil, trial)})
+		present := slices.DeleteFunc(committee, func(identity []byte) bool {
+			return s.Operator(identity).Away || !canServe(s.Operator(identity), spec)
+		})
+		if len(present) < int(spec.Threshold) {
+			bad++
+		}
+	}
+	return bad
 }

@@ -123,7 +123,11 @@ func (s *State) checkStandingRoll(spec *api.JobSpec) error {
 	case len(r.jobs) >= maxJobsOfARoll:
 		return api.Refuse(api.Reason_REASON_NETWORK_FULL, "roll %d has %d open polls, which is the limit", spec.Roll, maxJobsOfARoll)
 	}
-	return r.checkWriter(spec.Registrar, spec.RollRevision)
+	err := r.checkWriter(spec.Registrar, spec.RollRevision)
+	if size := spec.Electorate.GetSize(); err == nil && size > r.record.Size {
+		return errOverRoll(size, r)
+	}
+	return err
 }
 
 func (r *roll) checkWriter(registrar []byte, revision uint64) error {
@@ -246,8 +250,9 @@ func (s *State) changeRoll(r *roll, change *api.ChangeRoll, prepaid uint32) (lea
 	s.changed.markRoll(r)
 	for _, j := range r.jobs {
 		if s.step.now < j.record.ClosesMs() {
+			summary := r.summary(stillVacant(j.record, refilled))
 			j.record = s.copyJob(j.record)
-			j.record.Roll = r.summary(stillVacant(j.record, refilled))
+			j.record.Roll, summary.Electorate = summary, j.record.Roll.GetElectorate()
 			s.changed.markJob(j, parts{turnoutOnly: s.isOfFourth(j)})
 		}
 	}

@@ -16,6 +16,7 @@ import (
 // go through them all.
 type roster struct {
 	count, away int // of those that have not left
+	outdated    int // of those that are not away either: they are not known to run edition 5
 
 	// lossMs is the time of the last loss. Of the stake that is present, renewed has made a key since.
 	lossMs           int64
@@ -84,6 +85,8 @@ func (r *roster) tally(op *api.Operator, by int) {
 		r.count += by
 		if op.Away {
 			r.away += by
+		} else if op.Edition < FifthEdition {
+			r.outdated += by
 		}
 	}
 	if isRegistered(op) && !op.Away && !op.Leaving {

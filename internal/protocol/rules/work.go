@@ -41,32 +41,18 @@ func (s *State) planWork(command *rulespb.Work, now int64) (plan, error) {
 	}), nil
 }
 
-// takePieces logs the leaf before the first piece that it takes. So whoever reads of a key or a result knows by then who holds its work.
 func (s *State) takePieces(command *rulespb.Work) {
-	var leaf *api.Worked
+	s.step.worked = &api.Worked{TimeMs: s.step.now, Shard: command.Work.Shard}
+	for _, word := range command.Work.Words {
+		s.step.worked.Holders |= 1 << (word.GetKeeper() - 1)
+	}
 	for i, piece := range command.Work.Pieces {
 		p, named, err := s.planPiece(command, piece, command.Writes[i])
-		if err == nil && p.commit != nil {
-			if leaf == nil {
-				leaf = s.logWorked(command.Work)
-			}
-			s.step.atBoxes = !named.Lasting
-			if err = p.commit(); err == nil {
-				leaf.Pieces = append(leaf.Pieces, named)
-			}
-			s.step.atBoxes = false
+		if s.step.piece = named; err == nil && p.commit != nil {
+			err = p.commit()
 		}
 		s.step.verdicts = append(s.step.verdicts, api.ReasonOf(err))
 	}
-}
-
-func (s *State) logWorked(work *api.Work) *api.Worked {
-	leaf := &api.Worked{TimeMs: s.step.now, Shard: work.Shard}
-	for _, word := range work.Words {
-		leaf.Holders |= 1 << (word.GetKeeper() - 1)
-	}
-	s.log(&api.Event{Kind: &api.Event_Worked{Worked: leaf}})
-	return leaf
 }
 
 // planPiece also returns what the leaf would say of it.
@@ -108,10 +94,18 @@ func (s *State) takePublish(w *rulespb.Write) error {
 	return err
 }
 
-// keepWork adds a reference to the blob of a dealing or a share, unless only boxes have it.
+// keepWork says who keeps a dealing or a share that can no longer be refused. It comes before any milestone,
+// so whoever reads of a key or a result knows by then who holds its work, and no leaf is left with no piece.
 func (s *State) keepWork(blob []byte) {
-	if !s.step.atBoxes {
+	leaf, piece := s.step.worked, s.step.piece
+	if piece == nil || piece.Lasting {
 		s.changed.keep = append(s.changed.keep, hash(blob))
+	}
+	if piece == nil {
+		return
+	}
+	if leaf.Pieces = append(leaf.Pieces, piece); len(leaf.Pieces) == 1 {
+		s.log(&api.Event{Kind: &api.Event_Worked{Worked: leaf}})
 	}
 }
 

@@ -84,3 +84,14 @@ func TestOnlyWorkThatMustLastIsKeptAsABlob(t *testing.T) {
 		}
 	}
 }
+
+func TestAPieceThatFailsLastLeavesNoLeaf(t *testing.T) {
+	w := worldOfEdition(t, rules.FifthEdition)
+	id := w.drawn(w.specV3())
+	spoilt, logged := w.deal(w.member(id, 1), id, 0), len(w.log)
+	spoilt.GetWrite().KeyPart = []byte{1}
+	w.expectVerdicts(w.work(spoilt), "Malformed")
+	if len(w.log) != logged {
+		t.Errorf("the log gained %v", w.log[logged:])
+	}
+}

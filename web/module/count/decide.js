@@ -90,8 +90,9 @@ async function transfer({ options, seats = 1, rule }, rankings, { stands, ...cou
   return { decision, rounds };
 }
 
-/** @type {(totals: number[], majority?: string) => boolean} */
-function isCarried([ayes, noes], majority = "1/2") {
+/** @type {(totals: number[], question: Question) => boolean} */
+function isCarried([ayes, against, abstentions], { majority = "1/2", base }) {
+  const noes = base ? Math.max(base.weight - ayes, against + abstentions) : against;
   const { numerator, denominator } = parseShare(majority);
   return 2 * numerator === denominator ? ayes > noes : ayes > 0 && BigInt(ayes) * BigInt(denominator) >= BigInt(ayes + noes) * BigInt(numerator);
 }
@@ -112,7 +113,7 @@ async function decideByTotals({ seats, funds, costs = [] }, { totals, places, be
  */
 export async function decide(question, votes, poll) {
   const { kind, options, majority, seats, funds, rule, costs = [] } = question;
-  if (kind === "motion") return { carried: poll.stands && isCarried(votes.totals, majority), ...(majority && { majority }) };
+  if (kind === "motion") return { carried: poll.stands && isCarried(votes.totals, question), ...(majority && { majority }) };
   const { decision, rounds } = kind === "stv" ? await transfer(question, votes.rankings, poll) : { decision: await decideByTotals(question, votes, poll), rounds: {} };
   if (!decision) return {};
   /** @type {Decision} */

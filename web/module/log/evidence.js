@@ -86,7 +86,7 @@ export class Evidence {
   setting(record, encodedKey) {
     const { requested: { spec, digest }, drawn, keyed } = record;
     const job = {
-      version: spec.version ?? 2,
+      version: spec.version === 4 ? 3 : (spec.version ?? 2), // 4 differs only in what it may ask
       profile: this.genesis.profile,
       network: fromHex(this.id),
       id: fromBase64(digest),

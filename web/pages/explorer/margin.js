@@ -23,14 +23,17 @@ export function marginsOf({ questions, quorum = 0, weight, weight_decimals: deci
 }
 
 /** @type {(motion: QuestionResult, shortfall: bigint, units: Units) => bigint | undefined} */
-function toTurn({ options, carried, majority = "1/2" }, shortfall, units) {
-  const [ayes, noes] = options.map(({ total }) => units(total));
+function toTurn({ options, carried, majority = "1/2", base }, shortfall, units) {
+  const [ayes, against, abstentions] = options.map(({ total }) => units(total));
+  const noes = base ? against + abstentions : against;
   const { numerator, denominator } = parseShare(majority);
   const [part, rest] = [BigInt(numerator), BigInt(denominator - numerator)];
   const strictly = part === rest ? 1n : 0n; // a half must be exceeded
   if (carried) return (ayes * rest - strictly) / part + 1n - noes;
   if (rest === 0n && noes > 0n) return undefined;
-  const needed = noes === 0n ? 1n : (noes * part + strictly + rest - 1n) / rest;
+  const ofVotes = noes === 0n ? 1n : (noes * part + strictly + rest - 1n) / rest;
+  const ofBase = base ? (units(base.weight) * part + strictly + part + rest - 1n) / (part + rest) : 0n;
+  const needed = ofVotes > ofBase ? ofVotes : ofBase;
   return needed - ayes > shortfall ? needed - ayes : shortfall;
 }
 

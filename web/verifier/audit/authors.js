@@ -67,6 +67,12 @@ export async function checkAuthors(poll) {
   }
   const { requester, spec } = record.requested;
   authored(!spec.roll || agreed(network, events.requested.signed[0], requester, { request: spec }, spec.registrar), "the roll's registrar did not agree to the request");
+  if (record.final.roll?.electorate && events.sealed) {
+    const [write] = events.sealed.signed;
+    const action = { setElectorate: { ...record.final.roll.electorate, job: record.id, registrar: spec.registrar } };
+    authored(wrote(network, write, write?.signer, action) && agreed(network, write, write.signer, action, spec.registrar), "the registrar did not agree to the size of the electorate");
+    count++;
+  }
   for (const { leftInLine, signed: writes } of await poll.notes()) {
     const action = { countLine: { job: record.id, ballots: leftInLine.ballots } };
     authored(wrote(network, writes[0], record.requested.gateways[leftInLine.gateway]?.key, action), "a gateway did not sign its count of its line");

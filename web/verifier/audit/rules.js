@@ -15,7 +15,7 @@ const stages = ["drawn", "keyed", "sealed", "closed"];
 function deadline({ network, record, spec, closesMs }, reached) {
   const next = record[stages[reached]];
   if (reached < 2 && record.carried && (!next || next.timeMs >= record.carried.timeMs)) return spec.closesMs;
-  if (reached === 0) return earlier(record.requested.timeMs + network.drawWindowMs, spec.closesMs);
+  if (reached === 0) return earlier(record.requested.timeMs + (spec.drawWindowMs || network.drawWindowMs), spec.closesMs);
   if (reached === 1) return earlier(record.drawn.timeMs + spec.keygenWindowMs, spec.closesMs);
   return closesMs + spec.decryptWindowMs;
 }

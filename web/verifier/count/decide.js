@@ -80,11 +80,12 @@ function transfer(question, rankings, lot) {
  * @returns {Partial<Verdict> & Pick<Decision, "carried" | "quota" | "stages">}
  */
 export function decide(question, { counts, rankings, weight }, lot, edition = 0) {
-  const { options, seats, funds, costs, majority } = question;
+  const { options, seats, funds, costs, majority, base } = question;
   const kind = enums.Kind[question.kind];
   if (kind === "STV") return transfer(question, rankings, lot);
   if (kind === "MOTION") {
-    const [[yes, no], p, q] = [counts, BigInt(majority?.numerator ?? 1), BigInt(majority?.denominator ?? 2)];
+    const [[yes, against], p, q] = [counts, BigInt(majority?.numerator ?? 1), BigInt(majority?.denominator ?? 2)];
+    const no = base ? (base.weight > weight ? base.weight : weight) - yes : against;
     return { carried: 2n * p === q ? yes > no : yes > 0n && yes * q >= (yes + no) * p };
   }
   if (funds) {
@@ -106,7 +107,7 @@ export function decideAll({ spec, record, turnout: { weight } }, job, { counts, 
   const lot = spec.tiesByLot ? lotOf(record.drawn.beacon.signature) : undefined;
   const [rest, stands] = [[...counts], weight >= spec.quorum];
   return spec.questions.map((question, i) => {
-    const own = rest.splice(0, ruleOf([job.questions[i]], spec.version || 2).counters.length);
+    const own = rest.splice(0, ruleOf([job.questions[i]], spec.version ? 3 : 2).counters.length);
     const { winners, tied = [], carried, ...rounds } = decide(question, { counts: own, rankings, weight }, lot, record.sealed.countEdition);
     const named = (/** @type {number[]} */ options) => (stands ? options.map((option) => question.options[option]) : []);
     return { text: question.text, ...(winners && { winners: named(winners), tied: named(tied) }), ...(carried !== undefined && { carried: carried && stands }), ...rounds };

@@ -215,8 +215,9 @@ export class Gateways {
     });
   }
 
-  blob(name, hash, fault) {
-    return this.#ask(name, "LedgerService/GetBlobs", { hashes: [base64(hash)] }, ({ blobs }, _, tookMs) => {
+  blob(name, hash, fault, poll) {
+    const ofItsBoxes = /\.(dealing|share-proof)$/.test(name) && { job: String(poll) };
+    return this.#ask(name, "LedgerService/GetBlobs", { hashes: [base64(hash)], ...ofItsBoxes }, ({ blobs }, _, tookMs) => {
       requiring(fault)(blobs.length === 1 && equal(sha256(blobs[0]), hash), `${name} is not the one that the record names`);
       if (blobs[0].length >= leastTimed) this.#msPerByte = Math.min(this.#msPerByte, tookMs / blobs[0].length);
       return blobs[0];

@@ -22,7 +22,7 @@ import (
 //   - The key window is a minute.
 //   - The decryption window is half the time until the close, from 10 minutes to 12 hours. In a long poll it is 24 hours.
 //
-// Neither window is below the network's least. The spec is of version 3:
+// Neither window is below the network's least. The spec is of version 3, or 4 if it needs that:
 // its Groups become its one breakdown, and CellMinimum is 5, or GroupMinimum if that is less.
 // With a question by transferable vote it is Unweighted.
 func WithDefaults(g *client.Genesis, spec *api.JobSpec) *api.JobSpec {
@@ -49,7 +49,7 @@ func WithDefaults(g *client.Genesis, spec *api.JobSpec) *api.JobSpec {
 	}
 	filled.DecryptWindowMs = cmp.Or(filled.DecryptWindowMs, max(decrypting.Milliseconds(), g.MinWindowMs))
 	filled.KeygenWindowMs = cmp.Or(filled.KeygenWindowMs, max(time.Minute.Milliseconds(), g.MinWindowMs))
-	filled.Version = cmp.Or(filled.Version, records.Version)
+	filled.Version = max(filled.Version, records.VersionFor(filled))
 	filled.Unweighted = filled.Unweighted || records.Policy(filled).Ranked
 	fillBreakdowns(filled)
 	sizeBlankLock(g, filled)

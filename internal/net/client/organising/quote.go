@@ -160,7 +160,7 @@ func (c *Client) offerFrom(ctx context.Context, g *client.Gateway, spec *api.Job
 func (c *Client) priceFrom(ctx context.Context, g *client.Gateway, spec *api.JobSpec, settings client.Settings) (*api.GetQuoteResponse, error) {
 	quoted, err := g.Ledger.GetQuote(ctx, &api.GetQuoteRequest{Spec: spec})
 	if api.ReasonOf(err) == api.Reason_REASON_INVALID_JOB || (err == nil && spec.Committee == lasting.seats) {
-		narrow := spec.Version == records.Version && !c.Evidence().Era().Network.AllowsWide(settings.Settings)
+		narrow := spec.Version != 0 && !c.Evidence().Era().Network.AllowsWide(settings.Settings)
 		err = cmp.Or(records.CheckFit(c.Evidence().Profile, spec, narrow), err)
 	}
 	return quoted, err

@@ -183,7 +183,7 @@ func (c *Client) RequestDescribedOnRoll(ctx context.Context, payer, registrar ed
 	return c.Settle(ctx, signed)
 }
 
-// QuoteOnRoll is [Client.Quote] for such a request.
+// QuoteOnRoll is [Client.Quote] for such a request. A contest's room and minimum go by its electorate.
 func (c *Client) QuoteOnRoll(ctx context.Context, roll *VoterRoll, spec *api.JobSpec) (*Quote, error) {
 	spec = proto.CloneOf(spec)
 	spec.Roll, spec.RollRevision, spec.Registrar, spec.Breakdowns = roll.Id, roll.Revision, roll.Registrar, roll.Breakdowns
@@ -194,6 +194,7 @@ func (c *Client) QuoteOnRoll(ctx context.Context, roll *VoterRoll, spec *api.Job
 			spec.RollSize--
 		}
 	}
+	spec.RollSize = cmp.Or(spec.GetElectorate().GetSize(), spec.RollSize)
 	sized := WithDefaults(c.Trusted(), spec)
 	spec.RollSize, spec.MaxVoters, spec.MinBallots = 0, sized.MaxVoters, sized.MinBallots
 	return c.Quote(ctx, spec)

@@ -155,14 +155,16 @@ func (c *Client) CheckOpened(ctx context.Context, job *api.Job) error {
 // CheckEarlyClose says why a poll's close may not be brought forward to some time, as far as its record shows.
 func CheckEarlyClose(job *api.Job, closes time.Time) error {
 	const invalid = api.Reason_REASON_INVALID_JOB
-	spec, ballots := job.Spec(), job.GetTurnout().GetBallots()
+	spec, ballots, counted := job.Spec(), job.GetTurnout().GetBallots(), job.ElectorateNow()
 	// Voters have been told of any extension. Before edition 5 only this check holds the organiser to it.
 	earliest := cmp.Or(spec.GetEarliestCloseMs(), job.ClosesMs())
 	switch isEarly := closes.UnixMilli() < earliest; {
 	case isEarly && (spec.GetChanges() > 0 || spec.GetRollBeginsEmpty() || spec.GetVersion() == 0):
 		return api.Refuse(invalid, "voters were promised that poll %d stays open until %s", job.GetId(), zoned(earliest))
-	case isEarly && ballots < job.RollSize():
+	case isEarly && ballots < cmp.Or(counted.Size, job.RollSize()):
 		return api.Refuse(invalid, "voters were promised that poll %d stays open until %s, unless everybody has voted", job.GetId(), zoned(earliest))
+	case isEarly && spec.GetElectorate() != nil && counted.RollRevision != job.GetRoll().GetRevision():
+		return api.Refuse(invalid, "the roll of poll %d has changed since its voters were counted, so it cannot close early until they are counted again", job.GetId())
 	case ballots < spec.GetMinBallots():
 		return api.Refuse(invalid, "poll %d cannot close early with %d of the %d ballots that a result needs", job.GetId(), ballots, spec.GetMinBallots())
 	}

@@ -244,7 +244,7 @@ func (f finder) findLimits(ctx context.Context, record *api.Job, voters []awaite
 	mayRefuse := !f.env.edition.isAtLeast(genesis.FifthEdition) || response.GetJob().GetOverWeight() > 0
 	for i, who := range voters {
 		weight := census.Weight(&api.Row{Weight: who.Weight})
-		if !census.HasCell(who.Cell) || !records.Admits(spec, response.GetJob().GetRoll().GetSize(), who.Serial) {
+		if !census.HasCell(who.Cell) || !records.InElectorate(spec, who.Cell) || !records.Admits(spec, response.GetJob().GetRoll().GetSize(), who.Serial) {
 			findings[i].bar = api.Reason_REASON_INELIGIBLE
 		} else if mayRefuse && who.Turn == 0 && (turnout.GetBallots() >= spec.MaxVoters || weight > spec.MaxWeight-turnout.GetWeight()) {
 			findings[i].bar = api.Reason_REASON_OVER_WEIGHT

@@ -23,7 +23,7 @@ func (s *State) decodeEntries(entries []replica.Entry) []step {
 		step := &steps[i]
 		step.Entry, step.index = rules.Entry{Time: entry.Time, Outage: entry.Outage}, entry.Index
 		if len(entry.Command) > 0 {
-			step.Command, step.refusal = s.checker.Decode(entry.Command)
+			step.Command, step.Padded, step.refusal = s.checker.DecodeEntry(entry.Command)
 		}
 		step.judged = step.Command == nil
 	}

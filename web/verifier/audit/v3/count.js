@@ -5,6 +5,7 @@ import { treeRoot } from "../../log/log.js";
 import { sha256 } from "../../vendor/noble.js";
 import { requiring } from "../report.js";
 import { enoughBallots } from "../rules.js";
+import { allOfContestVoted, inElectorate } from "./contest.js";
 import { closeRange } from "./request.js";
 import { Roll } from "./roll.js";
 import { rowBytes } from "./rows.js";
@@ -32,6 +33,7 @@ export class Count {
   #poll;
   #job;
   #roll;
+  #revision = 0n;
 
   /**
    * @param {Poll} poll
@@ -75,6 +77,7 @@ export class Count {
 
     notAdded(turn === earlier.length && turn <= spec.changes, `voter number ${serial} had no turn ${turn} to take`);
     notAdded(serial < Math.max(spec.maxVoters, this.#roll.size), `voter number ${serial} is not on the roll`);
+    notAdded(inElectorate(spec, cell), `voter number ${serial} is not in the contest's electorate`);
     const mayBeOld = turn > 0 && this.#poll.edition < 5;
     notAdded(mayBeOld || row.generation >= this.#roll.generationOf(serial), `voter number ${serial} voted with a pass that had been replaced`);
     if (turn > 0) return;
@@ -101,20 +104,24 @@ export class Count {
   /** @param {import("./roll.js").Change} change */
   changeRoll({ rollChanged: { revision, size, generations }, guarded }) {
     // A change after the close keeps passes out, but admits nobody.
-    this.#roll.apply({ generations, size: revision <= this.#poll.record.final.roll?.revision ? size : this.#roll.size });
+    const counts = revision <= this.#poll.record.final.roll?.revision;
+    this.#roll.apply({ generations, size: counts ? size : this.#roll.size });
+    if (counts) this.#revision = revision;
     rule(!guarded || generations.every(({ serial }) => !this.voters.has(serial)), `revision ${revision} of the roll replaced a pass that had voted`);
   }
 
   /** @param {Message<"Moved">} move */
-  checkMove({ number, closesMs }) {
+  checkMove({ number, timeMs, closesMs }) {
     const { spec, record } = this.#poll;
     const before = (record.moves[number - 2] ?? spec).closesMs;
     rule(closesMs >= before || enoughBallots({ spec, turnout: this.turnout }), `move ${number} brought the close forward before there were enough ballots`);
     const earliest = this.#poll.edition >= 5 && !spec.earliestCloseMs ? before : closeRange(spec).earliest;
-    rule(closesMs >= earliest || this.#everybodyVoted(), `move ${number} ended the poll early, before everybody had voted`);
+    rule(closesMs >= earliest || this.#everybodyVoted(timeMs), `move ${number} ended the poll early, before everybody had voted`);
   }
 
-  #everybodyVoted() {
+  /** @param {bigint} timeMs */
+  #everybodyVoted(timeMs) {
+    if (this.#poll.spec.electorate) return this.#job.changes === 0 && allOfContestVoted(this.#poll, { timeMs, revision: this.#revision, ballots: this.turnout.ballots });
     const { size, beganEmpty } = this.#roll;
     return this.#job.changes === 0 && !beganEmpty && [...this.voters.keys()].filter((serial) => serial < size).length === size;
   }
@@ -133,7 +140,7 @@ export class Count {
     if (!sealed) return;
     sealing(equal(turnsRoot([...this.voters.values()].flat()), sealed.turnsRoot), "the seal misstates who voted");
     const spareIsLeft = this.voters.size < Math.max(this.#poll.spec.maxVoters, this.#roll.size);
-    sealing(sealed.troubles.length === 0 || !this.#everybodyVoted() || spareIsLeft, "the seal warns of voters shut out, though everybody voted");
+    sealing(sealed.troubles.length === 0 || !this.#everybodyVoted(sealed.timeMs) || spareIsLeft, "the seal warns of voters shut out, though everybody voted");
   }
 
   comparePlan() {

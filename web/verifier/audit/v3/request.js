@@ -5,6 +5,7 @@ import { readOperatorKey } from "../../crypto/v3/committee.js";
 import { admit } from "../../crypto/v3/job.js";
 import { enums } from "../../log/schema.js";
 import { blame } from "../report.js";
+import { checkContest } from "./contest.js";
 
 /** @import { Question, Request } from "../../crypto/v3/job.js" */
 /** @import { Message } from "../../log/types.js" */
@@ -23,7 +24,8 @@ export const rollId = ({ spec, record }) => spec.roll || record.id;
  */
 export function admitRequest(common, poll) {
   const { spec } = poll;
-  need(spec.version === 3, `it is of version ${spec.version}, which this verifier does not know`);
+  need(spec.version <= 4, `it is of version ${spec.version}, which this verifier does not know`);
+  need(spec.version === (spec.electorate || spec.questions.some(({ base }) => base) ? 4 : 3), "it names the wrong version for what it asks");
   const { groupMinimum, cellMinimum, minBallots, minWeight, unweighted, changes } = spec;
   const parameters = admit({
     ...{ ...common, groupMinimum, cellMinimum, minBallots, minWeight, unweighted, changes },
@@ -35,7 +37,8 @@ export function admitRequest(common, poll) {
   });
   if (spec.lockKey.length > 0) blame("broken rule", "the lock key", () => readOperatorKey(parameters, spec.lockKey));
   checkLimits(spec);
-  spec.questions.forEach(checkDecision);
+  checkContest(spec);
+  spec.questions.forEach((question) => checkDecision(question, spec.maxWeight));
   return parameters;
 }
 
@@ -61,14 +64,16 @@ function checkLimits(spec) {
   need(spec.opensMs < earliest && earliest <= spec.closesMs && spec.closesMs <= latest, "its opening and its closes are out of order");
   need(spec.detailsHash.length === (spec.detailsSize > 0 ? 32 : 0) && spec.detailsSize <= 2 ** 20, "it misdescribes its details");
   need(spec.weightDecimals <= 6 && spec.quorum <= spec.maxWeight, "its decimals or its quorum are out of range");
+  need(!spec.drawWindowMs || (spec.drawWindowMs >= 100 && spec.drawWindowMs <= 90 * 24 * 3600 * 1000), "its draw window is out of range");
 }
 
-/** @param {Message<"Question">} question */
-function checkDecision({ kind, options, min, max, optional, costs, categories, majority, rule, seats, funds }) {
+/** @type {(question: Message<"Question">, maxWeight: bigint) => void} */
+function checkDecision({ kind, options, min, max, optional, costs, categories, majority, base, rule, seats, funds }, maxWeight) {
   /** @param {string[]} kinds */
   const isOf = (...kinds) => kinds.includes(kind === 0 ? "PICK" : enums.Kind[kind]);
   need(!isOf("MOTION") || (options.length === 3 && min === 1 && max === 1 && !optional && costs.length + categories.length === 0), "a motion is malformed");
   need(!majority || (isOf("MOTION") && majority.numerator >= 1 && majority.numerator <= majority.denominator), "a question cannot have its majority");
+  need(!base || (isOf("MOTION") && base.of > 0 && base.of < enums.Of.length && base.weight > 0 && base.weight <= maxWeight), "a question cannot have its base");
   need(!rule || (isOf("STV") && rule < enums.Rule.length), "a question cannot have its counting rule");
   need(!seats || (isOf("PICK", "RANKING", "BORDA", "STV") && seats <= options.length), "a question cannot fill its seats");
   need(costs.length === 0 || costs.length === options.length, "a question has costs for only some options");

@@ -3,6 +3,7 @@ import { equal } from "../../bytes.js";
 import { same } from "../../log/protobuf.js";
 import { requiring } from "../report.js";
 import { enoughBallots } from "../rules.js";
+import { checkElectorate } from "./contest.js";
 import { closeRange } from "./request.js";
 
 /** @import { Poll } from "../poll.js" */
@@ -36,6 +37,7 @@ export function checkRules(poll) {
   rule(poll.turnout.batches === 0 && unsigned, "the record has batches, which its version does not");
   rule(final.shares.every((share) => share.anchorHash.length === 0), "a share has an anchor");
   checkMoves(poll);
+  checkElectorate(poll);
   checkEdition(poll);
 }
 
