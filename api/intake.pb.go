@@ -1335,8 +1335,6 @@ type GetBoxStatusResponse struct {
 	LeaverSilent bool `protobuf:"varint,23,opt,name=leaver_silent,json=leaverSilent,proto3" json:"leaver_silent,omitempty"`
 	// The latest edition of the rules that it can run. Zero stands for 3.
 	LatestEdition uint32 `protobuf:"varint,24,opt,name=latest_edition,json=latestEdition,proto3" json:"latest_edition,omitempty"`
-	// Not yet set. It would refuse a ballot for want of disk, and so does not count as one that works.
-	Full          bool `protobuf:"varint,25,opt,name=full,proto3" json:"full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1439,13 +1437,6 @@ func (x *GetBoxStatusResponse) GetLatestEdition() uint32 {
 		return x.LatestEdition
 	}
 	return 0
-}
-
-func (x *GetBoxStatusResponse) GetFull() bool {
-	if x != nil {
-		return x.Full
-	}
-	return false
 }
 
 type Beat_Poll struct {
@@ -1788,7 +1779,7 @@ const file_quorumglass_v1_intake_proto_rawDesc = "" +
 	"\rFetchResponse\x12\x18\n" +
 	"\aballots\x18\x01 \x03(\fR\aballots\x12\x14\n" +
 	"\x05level\x18\x02 \x01(\bR\x05level\"\x15\n" +
-	"\x13GetBoxStatusRequest\"\xbd\x02\n" +
+	"\x13GetBoxStatusRequest\"\xa9\x02\n" +
 	"\x14GetBoxStatusResponse\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\rR\x06keeper\x12\x19\n" +
@@ -1800,8 +1791,7 @@ const file_quorumglass_v1_intake_proto_rawDesc = "" +
 	"\acut_off\x18\x15 \x01(\tR\x06cutOff\x12\x12\n" +
 	"\x04lost\x18\x16 \x01(\bR\x04lost\x12#\n" +
 	"\rleaver_silent\x18\x17 \x01(\bR\fleaverSilent\x12%\n" +
-	"\x0elatest_edition\x18\x18 \x01(\rR\rlatestEdition\x12\x12\n" +
-	"\x04full\x18\x19 \x01(\bR\x04full2\xcb\x03\n" +
+	"\x0elatest_edition\x18\x18 \x01(\rR\rlatestEdition2\xcb\x03\n" +
 	"\rIntakeService\x12Y\n" +
 	"\fSubmitBundle\x12#.quorumglass.v1.SubmitBundleRequest\x1a$.quorumglass.v1.SubmitBundleResponse\x12S\n" +
 	"\n" +
