@@ -24,6 +24,7 @@ const (
 func (n *node) trimCaches(ctx context.Context) {
 	linger := min(linger, n.genesis.Retention())
 	defer n.verifier.Close()
+	defer n.shards.Close()
 	every(ctx, trimEvery, func() {
 		n.learnRoles()
 		n.verifier.DropIdle()

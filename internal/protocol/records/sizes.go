@@ -64,6 +64,21 @@ func DealtPart(dealt []*api.DealtSlice, first uint32) *api.GetSlicesResponse {
 	return part
 }
 
+// CheckDealtPart refuses as BadProof what cannot be a [DealtPart] of a keyed job. It is for a node that only passes the part on.
+func CheckDealtPart(job *api.Job, asked *api.GetSlicesRequest, part []*api.DealtSlice) error {
+	dealings, seats := job.GetKeyed().GetDealings(), Seats(job.Spec())
+	dealings = dealings[min(asked.FirstDealing, uint32(len(dealings))):]
+	if len(asked.Members) != 1 || asked.Members[0] < 1 || asked.Members[0] > seats || len(part) > len(dealings) || (len(part) == 0 && len(dealings) > 0) {
+		return api.Refuse(api.Reason_REASON_BAD_PROOF, "%d slices are not one member's of %d dealings", len(part), len(dealings))
+	}
+	for i, dealt := range part {
+		if !isSliceOf(dealings[i], int(seats), int(asked.Members[0]), dealt) {
+			return api.Refuse(api.Reason_REASON_BAD_PROOF, "this is not the slice that member %d dealt", dealings[i].GetMember())
+		}
+	}
+	return nil
+}
+
 // GatherDealt undoes [DealtPart]. It stops at an empty part, and leaves all checks to [ProvedSlice].
 func GatherDealt(threshold int, fetch func(first uint32) (*api.GetSlicesResponse, error)) (dealt []*api.DealtSlice, err error) {
 	for len(dealt) < threshold {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
@@ -27,49 +29,90 @@ func (s *Service) GetBlobs(ctx context.Context, request *api.GetBlobsRequest) (*
 		return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "ask for at most %d blobs at a time", maxBlobsAsked)
 	}
 	// All are looked up before any is read, or a last one that is missing would make the rest free.
-	cached := true
+	var runs []run
 	for _, hash := range request.Hashes {
-		if err := s.retains(ctx, hash); err != nil {
-			return nil, err
-		}
-		cached = cached && s.blobs.Holds(replica.Hash(hash))
-	}
-	read := func() (*api.GetBlobsResponse, error) { return s.readBlobs(ctx, request.Hashes) }
-	if cached {
-		return read()
-	}
-	return limit.InTurn(ctx, read)
-}
-
-// retains lets only a blob be given out that the ledger's state names: not one that
-// is still being verified, and not one that is merely waiting to be deleted.
-func (s *Service) retains(ctx context.Context, hash []byte) error {
-	if len(hash) != sha256.Size {
-		return api.Refuse(api.Reason_REASON_MALFORMED, "a blob's name is its SHA-256")
-	}
-	_, err := LookUp(ctx, s, func() (any, bool, error) {
-		err := s.state.Retains(hash)
-		return nil, err == nil, err
-	})
-	return err
-}
-
-func (s *Service) readBlobs(ctx context.Context, hashes [][]byte) (*api.GetBlobsResponse, error) {
-	response, size := new(api.GetBlobsResponse), 0
-	for some := range slices.Chunk(hashes, blobsAtOnce) {
-		blobs, err := s.someBlobs(ctx, some)
+		job, err := s.locate(ctx, hash)
 		if err != nil {
 			return nil, err
 		}
-		for _, blob := range blobs {
-			size += len(blob)
-			if size > maxBlobsBytes {
-				return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "only the first %d of these blobs fit a response", len(response.Blobs))
-			}
-			response.Blobs = append(response.Blobs, blob)
+		if last := len(runs) - 1; last >= 0 && runs[last].job.GetId() == job.GetId() {
+			runs[last].hashes = append(runs[last].hashes, hash)
+		} else {
+			runs = append(runs, run{job, [][]byte{hash}})
 		}
 	}
-	return response, nil
+	var read gathered
+	for _, run := range runs {
+		if err := s.readRun(ctx, run, &read); err != nil {
+			return nil, err
+		}
+	}
+	return &api.GetBlobsResponse{Blobs: read.blobs}, nil
+}
+
+// A run is of blobs that are kept in one place: by a job's boxes, or with no job by the replicas.
+type run struct {
+	job    *api.Job
+	hashes [][]byte
+}
+
+// gathered is what a response has so far.
+type gathered struct {
+	blobs [][]byte
+	size  int
+}
+
+// add takes the results of a reading, whose bytes are charged even if it has failed.
+func (g *gathered) add(ctx context.Context, blobs [][]byte, err error) error {
+	size := 0
+	for _, blob := range blobs {
+		size += len(blob)
+	}
+	if err := cmp.Or(limit.Reserve(ctx, size), err); err != nil {
+		return err
+	}
+	for _, blob := range blobs {
+		if g.size += len(blob); g.size > maxBlobsBytes {
+			return api.Refuse(api.Reason_REASON_TOO_LARGE, "only the first %d of these blobs fit a response", len(g.blobs))
+		}
+		g.blobs = append(g.blobs, blob)
+	}
+	return nil
+}
+
+// locate lets only a blob be given out that the ledger's state names: not one that
+// is still being verified, and not one that is merely waiting to be deleted.
+func (s *Service) locate(ctx context.Context, hash []byte) (atBoxesOf *api.Job, err error) {
+	if len(hash) != sha256.Size {
+		return nil, api.Refuse(api.Reason_REASON_MALFORMED, "a blob's name is its SHA-256")
+	}
+	return LookUp(ctx, s, func() (*api.Job, bool, error) {
+		job, err := s.state.Locate(hash)
+		return job, err == nil, err
+	})
+}
+
+// readRun waits for boxes outside its caller's lane, where a shard that hangs would hold up all else.
+func (s *Service) readRun(ctx context.Context, r run, read *gathered) (err error) {
+	if r.job != nil {
+		blobs, err := s.shards.Blobs(ctx, r.job, r.hashes)
+		return read.add(ctx, blobs, err)
+	}
+	if slices.ContainsFunc(r.hashes, func(hash []byte) bool { return !s.blobs.Holds(replica.Hash(hash)) }) {
+		_, err = limit.InTurn(ctx, func() (any, error) { return nil, s.readBlobs(ctx, r.hashes, read) })
+		return err
+	}
+	return s.readBlobs(ctx, r.hashes, read)
+}
+
+func (s *Service) readBlobs(ctx context.Context, hashes [][]byte, read *gathered) error {
+	for some := range slices.Chunk(hashes, blobsAtOnce) {
+		blobs, err := s.someBlobs(ctx, some)
+		if err := read.add(ctx, blobs, err); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // someBlobs reads side by side, since some may have to come from a peer. Its error
@@ -81,11 +124,7 @@ func (s *Service) someBlobs(ctx context.Context, hashes [][]byte) ([][]byte, err
 		reads.Go(func() { blobs[i], errs[i] = s.blob(ctx, replica.Hash(hash)) })
 	}
 	reads.Wait()
-	size := 0
-	for _, blob := range blobs {
-		size += len(blob)
-	}
-	return blobs, cmp.Or(limit.Reserve(ctx, size), cmp.Or(errs...))
+	return blobs, cmp.Or(errs...)
 }
 
 func (s *Service) blob(ctx context.Context, hash replica.Hash) ([]byte, error) {
@@ -114,8 +153,8 @@ func (s *Service) GetSlices(ctx context.Context, request *api.GetSlicesRequest) 
 		return nil, api.Refuse(api.Reason_REASON_GONE, "the dealings of job %d have outlived their retention", record.Id)
 	case len(request.Members) > int(seats):
 		return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "job %d has only %d seats", record.Id, seats)
-	case request.Dealt:
-		return s.dealtSlices(ctx, record, request.Members, request.FirstDealing)
+	case request.Dealt && (len(request.Members) != 1 || request.Members[0] < 1 || request.Members[0] > uint32(len(record.Drawn.Committee))):
+		return nil, api.Refuse(api.Reason_REASON_MALFORMED, "dealt slices are given for one member of job %d at a time", record.Id)
 	case len(request.Members) == 0:
 		return new(api.GetSlicesResponse), nil
 	}
@@ -123,6 +162,15 @@ func (s *Service) GetSlices(ctx context.Context, request *api.GetSlicesRequest) 
 		if member < 1 || member > seats {
 			return nil, api.Refuse(api.Reason_REASON_MALFORMED, "job %d has no member %d", record.Id, member)
 		}
+	}
+	switch atBoxes, err := s.state.DealtAtBoxes(record); {
+	case err != nil:
+		return nil, err
+	case atBoxes:
+		response, err := s.shards.Slices(ctx, record, request)
+		return response, cmp.Or(err, limit.Reserve(ctx, proto.Size(response)))
+	case request.Dealt:
+		return s.dealtSlices(ctx, record, request.Members[0], request.FirstDealing)
 	}
 	slices, err := s.verifier.Slices(ctx, record, cost.OfDealings)
 	if err != nil {
@@ -135,11 +183,8 @@ func (s *Service) GetSlices(ctx context.Context, request *api.GetSlicesRequest) 
 	return response, nil
 }
 
-func (s *Service) dealtSlices(ctx context.Context, record *api.Job, members []uint32, first uint32) (*api.GetSlicesResponse, error) {
-	if len(members) != 1 || members[0] < 1 || members[0] > uint32(len(record.Drawn.Committee)) {
-		return nil, api.Refuse(api.Reason_REASON_MALFORMED, "dealt slices are given for one member of job %d at a time", record.Id)
-	}
-	dealt, err := s.verifier.DealtSlices(ctx, record, int(members[0]), cost.OfDealings)
+func (s *Service) dealtSlices(ctx context.Context, record *api.Job, member, first uint32) (*api.GetSlicesResponse, error) {
+	dealt, err := s.verifier.DealtSlices(ctx, record, int(member), cost.OfDealings)
 	if err != nil {
 		return nil, replica.Named(err)
 	}

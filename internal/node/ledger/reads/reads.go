@@ -12,6 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/verify"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/shards"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/state"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/sys/cache"
@@ -36,15 +37,16 @@ type Service struct {
 	prover   *Prover
 	blobs    *Blobs
 	verifier *verify.Verifier
+	shards   *shards.Link
 
 	logRuns   *cache.Cache[[2]uint64, *api.FollowLogResponse]
 	turnTrees *cache.Cache[uint64, *intake.TurnTree]
 }
 
 // New returns a service that answers from a replica's state.
-func New(r Replica, s *state.State, prover *Prover, blobs *Blobs, verifier *verify.Verifier) *Service {
+func New(r Replica, s *state.State, prover *Prover, blobs *Blobs, verifier *verify.Verifier, link *shards.Link) *Service {
 	return &Service{
-		replica: r, state: s, prover: prover, blobs: blobs, verifier: verifier,
+		replica: r, state: s, prover: prover, blobs: blobs, verifier: verifier, shards: link,
 		logRuns:   cache.New[[2]uint64, *api.FollowLogResponse](runBudget),
 		turnTrees: cache.New[uint64, *intake.TurnTree](turnTreeBudget),
 	}

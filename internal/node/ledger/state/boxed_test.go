@@ -153,7 +153,7 @@ func TestATotalOfEitherKindOutlivesTheRetention(t *testing.T) {
 	if record := s.record(sharingPoll); !s.machine.Expired(record) || string(must(s.machine.Total(record))) != "true" {
 		t.Errorf("the total of %v is gone", record)
 	}
-	if err := s.machine.Retains(hashOf("blob")); err != nil {
+	if atBoxesOf, err := s.machine.Locate(hashOf("blob")); atBoxesOf != nil || err != nil {
 		t.Error(err)
 	}
 	if left := dumpTables(s.machine.store, byte(turnouts), byte(runs)); left != "" {

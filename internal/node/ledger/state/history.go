@@ -41,6 +41,7 @@ func (History) Tables() []byte {
 		merklelog.LeafPrefix, merklelog.HashPrefix,
 		byte(byOperator), byte(byRequester), byte(batchLeaves), byte(serialLeaves), byte(freedLeaves), byte(noteLeaves),
 		byte(leafRows), byte(turnLeaves), byte(bundleLeaves), byte(standingRolls), byte(rollLeaves), byte(generations),
+		byte(carried),
 	}
 }
 

@@ -79,7 +79,7 @@ func (w *writer) dropBulk(id uint64, keepsLock func(*api.Job) bool) {
 	if keepsLock(record) {
 		w.keepLock(record)
 	}
-	for _, hash := range rules.Blobs(record) {
+	for _, hash := range w.withoutCarried(record, rules.Blobs(record)) {
 		w.releaseBlob(hash)
 	}
 	if hash := record.Requested.RegistryHash; w.refer(hash, -1) == 0 {

@@ -61,6 +61,7 @@ const (
 	standingRolls table = 'c' // roll → the leaf that made it
 	rollLeaves    table = 'h' // roll, revision → leaf index
 	generations   table = 'i' // roll, serial, leaf index → generation
+	carried       table = 'B' // hash, the piece's voter number, job →
 )
 
 // key returns the table's key for a name, which may be nil, and some numbers.
