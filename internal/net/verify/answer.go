@@ -7,16 +7,31 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
-// AnswerSlices answers a request for the slices of a job that has its key, or has ended.
-func (v *Verifier) AnswerSlices(ctx context.Context, job *api.Job, request *api.GetSlicesRequest, pay Payer) (*api.GetSlicesResponse, error) {
+// CheckSlicesRequest refuses a request for the slices of a job that has its key, or has ended.
+func CheckSlicesRequest(job *api.Job, request *api.GetSlicesRequest) error {
 	members, seats := request.Members, records.Seats(job.Spec())
 	switch {
 	case job.Keyed == nil:
-		return nil, api.Refuse(api.Reason_REASON_TOO_LATE, "job %d ended with no key", job.Id)
+		return api.Refuse(api.Reason_REASON_TOO_LATE, "job %d ended with no key", job.Id)
 	case len(members) > int(seats):
-		return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "job %d has only %d seats", job.Id, seats)
+		return api.Refuse(api.Reason_REASON_TOO_LARGE, "job %d has only %d seats", job.Id, seats)
 	case request.Dealt && (len(members) != 1 || members[0] < 1 || members[0] > uint32(len(job.Drawn.Committee))):
-		return nil, api.Refuse(api.Reason_REASON_MALFORMED, "dealt slices are given for one member of job %d at a time", job.Id)
+		return api.Refuse(api.Reason_REASON_MALFORMED, "dealt slices are given for one member of job %d at a time", job.Id)
+	}
+	for _, member := range members {
+		if member < 1 || member > seats {
+			return api.Refuse(api.Reason_REASON_MALFORMED, "job %d has no member %d", job.Id, member)
+		}
+	}
+	return nil
+}
+
+// AnswerSlices answers such a request.
+func (v *Verifier) AnswerSlices(ctx context.Context, job *api.Job, request *api.GetSlicesRequest, pay Payer) (*api.GetSlicesResponse, error) {
+	members := request.Members
+	switch err := CheckSlicesRequest(job, request); {
+	case err != nil:
+		return nil, err
 	case request.Dealt:
 		dealt, err := v.DealtSlices(ctx, job, int(members[0]), pay)
 		if err != nil {
@@ -25,11 +40,6 @@ func (v *Verifier) AnswerSlices(ctx context.Context, job *api.Job, request *api.
 		return records.DealtPart(dealt, request.FirstDealing), nil
 	case len(members) == 0:
 		return new(api.GetSlicesResponse), nil
-	}
-	for _, member := range members {
-		if member < 1 || member > seats {
-			return nil, api.Refuse(api.Reason_REASON_MALFORMED, "job %d has no member %d", job.Id, member)
-		}
 	}
 	slices, err := v.Slices(ctx, job, pay)
 	if err != nil {

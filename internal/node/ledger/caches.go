@@ -46,7 +46,7 @@ func (n *node) prepareCloses(ctx context.Context) {
 		still, open := map[uint64]int{}, n.busyJobs()
 		n.rush.Store(isRush(open, n.replica.Now()))
 		for _, record := range open {
-			if record.Stage != api.Stage_STAGE_VOTING || record.ClosesMs() > soon {
+			if record.Stage != api.Stage_STAGE_VOTING || record.ClosesMs() > soon || n.workIsAtBoxes() {
 				continue
 			}
 			// Once is enough: if the cache is too small for all, more would only churn it.

@@ -41,6 +41,7 @@ func newKey() ed25519.PrivateKey {
 type cluster struct {
 	*world
 	replicas []*running
+	shard    *standIn
 	barred   []int // by every replica that starts
 }
 
@@ -87,6 +88,7 @@ func foundCluster(t *testing.T, size int, amend func(*genesis.Genesis)) *cluster
 		t.Fatal(err)
 	}
 	c.world = newWorld(t, g, treasury)
+	c.shard = newStandIn(c.world)
 	for _, r := range c.replicas {
 		c.boxes = append(c.boxes, must(keyfile.Read(filepath.Join(r.dir, "keys", home.IdentityFile))))
 	}
@@ -115,6 +117,7 @@ func (c *cluster) start(i int) {
 		KeysDir:           filepath.Join(r.dir, "keys"),
 		DataDir:           filepath.Join(r.dir, "data"),
 		Barred:            c.barred,
+		Box:               c.shard.handler(uint32(i + 1)),
 		Listener:          r.listener.lend(),
 		Log:               slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 		Metrics:           r.metrics,

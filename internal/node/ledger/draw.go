@@ -46,7 +46,8 @@ func (n *node) hearParts(from int, data []byte) {
 type drawer struct {
 	*node
 	table *drawing.Table
-	pacer *backlog.Pacer
+	// pacers has one for each shard, so that keys are made faster with more of them.
+	pacers map[uint32]*backlog.Pacer
 
 	proposing sync.Map // of the ids under way
 	proposals sync.WaitGroup
@@ -64,9 +65,7 @@ func (n *node) draw(ctx context.Context) {
 		Width:    n.drawWidth,
 		Each:     sideBySide,
 	})}
-	d.pacer = backlog.NewPacer(func() backlog.View {
-		return backlog.View{Open: n.busyJobs(), Now: n.replica.Now(), RoundTrip: n.replica.Status().RoundTrip, Lag: n.load.Lag()}
-	})
+	d.pacers = map[uint32]*backlog.Pacer{}
 	defer d.proposals.Wait()
 	retry := time.NewTicker(drawRetry)
 	defer retry.Stop()
@@ -131,9 +130,10 @@ func (d *drawer) proposeDraws(ctx context.Context, waiting []*api.Job, leader in
 		if _, underWay := d.proposing.LoadOrStore(record.Id, nil); underWay {
 			continue
 		}
+		pacer := d.pacerOf(d.checkedAt(record))
 		d.proposals.Go(func() {
 			defer d.proposing.Delete(record.Id)
-			if err := d.drawJob(ctx, record, beacon); err != nil && ctx.Err() == nil {
+			if err := d.drawJob(ctx, pacer, record, beacon); err != nil && ctx.Err() == nil {
 				d.log.Warn("could not draw a committee; will try again", "job", record.Id, "error", err)
 				time.Sleep(drawRetry)
 			}
@@ -141,8 +141,18 @@ func (d *drawer) proposeDraws(ctx context.Context, waiting []*api.Job, leader in
 	}
 }
 
-func (d *drawer) drawJob(ctx context.Context, record *api.Job, beacon *api.Beacon) error {
-	defer d.pacer.Wait(ctx, record, d.replica.Now())()
+func (d *drawer) pacerOf(shard uint32) *backlog.Pacer {
+	if d.pacers[shard] == nil {
+		d.pacers[shard] = backlog.NewPacer(func() backlog.View {
+			own := slices.DeleteFunc(d.busyJobs(), func(job *api.Job) bool { return d.checkedAt(job) != shard })
+			return backlog.View{Open: own, Now: d.replica.Now(), RoundTrip: d.replica.Status().RoundTrip, Lag: d.load.Lag(), Behind: d.behind(shard)}
+		})
+	}
+	return d.pacers[shard]
+}
+
+func (d *drawer) drawJob(ctx context.Context, pacer *backlog.Pacer, record *api.Job, beacon *api.Beacon) error {
+	defer pacer.Wait(ctx, record, d.replica.Now())()
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
 	draw := &rulespb.Draw{Entries: []*rulespb.Draw_Entry{{Job: record.Id, Beacon: beacon}}}

@@ -26,6 +26,8 @@ type upgrader struct {
 	behindLogs, waitLogs rate.Sometimes
 	// boxesRun is the last edition for which the keeper's boxes are not awaited.
 	boxesRun atomic.Uint32
+	// unreached has the shards that could not do the work of edition 5 for this replica. It is nil until they have been asked.
+	unreached atomic.Pointer[[]uint32]
 
 	mu      sync.Mutex
 	reports *edition.Reports
@@ -69,6 +71,7 @@ func (u *upgrader) run(ctx context.Context) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	asking.Go(func() { u.mindBoxes(ctx) })
+	asking.Go(func() { u.mindShards(ctx) })
 	var inForce uint32
 	every(ctx, edition.TellEvery, func() {
 		if now := u.state.Summary().Edition; now != inForce {
@@ -80,6 +83,14 @@ func (u *upgrader) run(ctx context.Context) {
 		}
 		if inForce >= rules.ThirdEdition && u.awaitsBoxes(inForce+1) {
 			u.waitLogs.Do(func() { u.log.Info("waiting for this keeper's ballot boxes to be upgraded", "edition", inForce+1) })
+			return
+		}
+		if unreached := u.unreached.Load(); inForce+1 == genesis.FifthEdition && (unreached == nil || len(*unreached) > 0) {
+			if unreached != nil {
+				u.waitLogs.Do(func() {
+					u.log.Info("waiting to reach a quorum of upgraded ballot boxes", "edition", inForce+1, "shards", *unreached)
+				})
+			}
 			return
 		}
 		// Edition 3 may follow either of those before it.
@@ -117,6 +128,19 @@ func (u *upgrader) mindBoxes(ctx context.Context) {
 		} else {
 			u.boxesRun.Store(inForce + 1)
 		}
+	})
+}
+
+// mindShards keeps unreached up to date. From edition 5 a poll gets no key and no result without Q boxes of its shard,
+// and older operators have no way to those but through a replica.
+func (u *upgrader) mindShards(ctx context.Context) {
+	every(ctx, edition.TellEvery, func() {
+		if next := u.state.Summary().Edition + 1; next != genesis.FifthEdition || next > rules.LatestEdition {
+			return
+		}
+		ctx, cancel := context.WithTimeout(ctx, touchTimeout)
+		defer cancel()
+		u.unreached.Store(new(u.shards.Unreached(ctx, u.state.Hub().Shards(), genesis.FifthEdition)))
 	})
 }
 

@@ -2,19 +2,25 @@ package ledger
 
 import (
 	"bytes"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 const taken = api.Reason_REASON_UNSPECIFIED
 
-func (p *play) wantVerdicts(what string, request *api.SubmitWorkRequest, want ...api.Reason) {
-	p.t.Helper()
-	if verdicts, err := p.carry(request); err != nil || !slices.Equal(verdicts, want) {
-		p.t.Fatalf("%s: got %v and %v, want %v", what, verdicts, err, want)
+func (c *cluster) wantVerdicts(what string, request *api.SubmitWorkRequest, want ...api.Reason) {
+	c.t.Helper()
+	if verdicts, err := c.carry(request); err != nil || !slices.Equal(verdicts, want) {
+		c.t.Fatalf("%s: got %v and %v, want %v", what, verdicts, err, want)
 	}
 }
 
@@ -24,16 +30,16 @@ func TestEachPieceOfWorkHasItsVerdict(t *testing.T) {
 	p := c.request(c.spec(c.now().Add(votingTime)))
 	first := p.dealBy(1)
 
-	_, err := c.asGateway.SendWork(c.ctx, p.carried(first), 0)
+	_, err := c.asGateway.SendWork(c.ctx, c.carried(first), 0)
 	wantRefusal(t, "work that no box brings", err, api.Reason_REASON_NOT_ALLOWED)
-	forged := p.carried(first)
+	forged := c.carried(first)
 	forged.Work.Words[1].Behind = true
-	_, err = p.carry(forged)
+	_, err = c.carry(forged)
 	wantRefusal(t, "a word that its box did not give", err, api.Reason_REASON_BAD_CERTIFICATE)
 
-	p.wantVerdicts("no piece", p.carried())
-	p.wantVerdicts("two dealings of one member", p.carried(first, p.dealBy(1)), taken, api.Reason_REASON_DUPLICATE)
-	p.wantVerdicts("a repeat, the last that is needed, and one more", p.carried(first, p.dealBy(2), p.dealBy(3)), taken, taken, api.Reason_REASON_TOO_LATE)
+	c.wantVerdicts("no piece", c.carried())
+	c.wantVerdicts("two dealings of one member", c.carried(first, p.dealBy(1)), taken, api.Reason_REASON_DUPLICATE)
+	c.wantVerdicts("a repeat, the last that is needed, and one more", c.carried(first, p.dealBy(2), p.dealBy(3)), taken, taken, api.Reason_REASON_TOO_LATE)
 	if p.fetchKey().job.Stage != api.Stage_STAGE_VOTING {
 		t.Errorf("the poll is %s", p.job.Stage.Name())
 	}
@@ -52,18 +58,134 @@ func TestLastingWorkIsKeptByTheReplicas(t *testing.T) {
 	p := c.request(spec)
 	dealing := p.dealBy(1)
 
-	request := p.carried(dealing)
-	p.wantVerdicts("without its bytes", request, api.Reason_REASON_BAD_CERTIFICATE)
+	request := c.carried(dealing)
+	c.wantVerdicts("without its bytes", request, api.Reason_REASON_BAD_CERTIFICATE)
 	request.Lasting = p.dealing(1)
-	_, err := p.carry(request)
+	_, err := c.carry(request)
 	wantRefusal(t, "with other bytes", err, api.Reason_REASON_MALFORMED)
 	request.Lasting = dealing.Attachment
-	p.wantVerdicts("with its bytes", request, taken)
+	c.wantVerdicts("with its bytes", request, taken)
 
 	for replica := range c.replicas {
 		response := must(only(c.world, replica, c.client.GetBlobs, &api.GetBlobsRequest{Hashes: [][]byte{hashOf(dealing.Attachment)}}))
 		if !bytes.Equal(response.Blobs[0], dealing.Attachment) {
 			t.Errorf("replica %d has another dealing", replica+1)
 		}
+	}
+}
+
+// keyAtBoxes has the first two members deal, through no replica's relay.
+func (c *cluster) keyAtBoxes(p *play) (dealings [][]byte) {
+	first, second := p.dealBy(1), p.dealBy(2)
+	c.wantVerdicts("two dealings", c.carried(first, second), taken, taken)
+	p.fetchKey()
+	return [][]byte{first.Attachment, second.Attachment}
+}
+
+func TestAReplicaPassesOnOnlyTheTrueWork(t *testing.T) {
+	t.Parallel()
+	c := newFifthCluster(t, nil)
+	p := c.request(c.spec(c.now().Add(votingTime)))
+	dealings := c.keyAtBoxes(p)
+	blobs := &api.GetBlobsRequest{Hashes: [][]byte{hashOf(dealings[0]), p.job.Drawn.Committee[0].Key.Hash, hashOf(dealings[1])}}
+	dealt := &api.GetSlicesRequest{Job: p.job.Id, Members: []uint32{3}, Dealt: true}
+	summed := &api.GetSlicesRequest{Job: p.job.Id, Members: []uint32{3}}
+	lies := func(liars ...uint32) {
+		c.shard.lie.Store(new(func(keeper uint32, answer any) {
+			read, _ := answer.(*api.ReadWorkResponse)
+			if !slices.Contains(liars, keeper) {
+				return
+			}
+			for _, list := range [][][]byte{read.GetBlobs().GetBlobs(), read.GetSlices().GetSlices()} {
+				if len(list) > 0 {
+					list[0] = []byte{byte(keeper)}
+				}
+			}
+			for _, slice := range read.GetSlices().GetDealt() {
+				slice.Slice = []byte{byte(keeper)}
+			}
+		}))
+	}
+
+	for liar := range uint32(3) {
+		lies(liar + 1)
+		got := must(only(c.world, int(liar), c.client.GetBlobs, blobs)).Blobs
+		if !slices.EqualFunc(got, blobs.Hashes, func(blob, hash []byte) bool { return bytes.Equal(hashOf(blob), hash) }) {
+			t.Errorf("while box %d lies, the blobs are wrong", liar+1)
+		}
+		proved := must(records.ProvedSlice(p.crypto.Params(), p.job.Keyed, 3, must(only(c.world, int(liar), c.client.GetSlices, dealt)).Dealt))
+		if sum := must(only(c.world, int(liar), c.client.GetSlices, summed)).Slices; !bytes.Equal(sum[0], proved) {
+			t.Errorf("while box %d lies, the sum is wrong", liar+1)
+		}
+	}
+
+	lies(1, 2)
+	_, err := c.client.GetSlices(hedge.Pin(c.ctx, 0), summed)
+	wantRefusal(t, "a sum that no two boxes agree on", err, api.Reason_REASON_UNAVAILABLE)
+	lies(1, 2, 3)
+	_, err = c.client.GetSlices(hedge.Pin(c.ctx, 0), dealt)
+	wantRefusal(t, "false slices", err, api.Reason_REASON_UNAVAILABLE)
+	_, err = c.client.GetBlobs(hedge.Pin(c.ctx, 0), blobs)
+	wantRefusal(t, "false dealings", err, api.Reason_REASON_UNAVAILABLE)
+}
+
+func TestTheRetentionReleasesNothingForWorkAtTheBoxes(t *testing.T) {
+	t.Parallel()
+	c := newFifthCluster(t, func(g *genesis.Genesis) { g.RetentionMs = 300 })
+	p := c.request(c.spec(c.now().Add(votingTime)))
+	fetch := func(hash []byte) error {
+		_, err := c.client.GetBlobs(c.ctx, &api.GetBlobsRequest{Hashes: [][]byte{hash}})
+		return err
+	}
+	// Boxes that lie can have any hash taken for a dealing's, even that of a blob, and twice.
+	key, honest := p.job.Drawn.Committee[0].Key.Hash, p.dealBy(1)
+	named := c.carried(honest).Work.Pieces[0]
+	var pieces []*api.Work_Piece
+	for _, member := range []int{2, 3} {
+		action := &api.Write{Action: &api.Write_Deal{Deal: &api.Deal{Job: p.job.Id, Hash: key}}}
+		w := openedWrite(c.signed(p.member(member).key, action, nil).Write, action)
+		w.KeyPart, w.SlicesHash = named.KeyPart, named.SlicesHash
+		statement := must(records.AttachmentDigest(c.scope.Era, w, p.job))
+		pieces = append(pieces, &api.Work_Piece{Write: w.Signed, Statement: statement[:], KeyPart: w.KeyPart, SlicesHash: w.SlicesHash})
+	}
+	c.wantVerdicts("false dealings", &api.SubmitWorkRequest{Work: c.worded(pieces)}, taken, taken)
+	c.accept(p.cancel(c.treasury))
+
+	other := c.request(c.spec(c.now().Add(votingTime)))
+	dealing := hashOf(c.keyAtBoxes(other)[0])
+	c.accept(other.cancel(c.treasury))
+	eventually(t, "the dealing has expired", func() bool { return api.ReasonOf(fetch(dealing)) == api.Reason_REASON_GONE })
+	wantRefusal(t, "a dealing that the log never took", fetch(hashOf(honest.Attachment)), api.Reason_REASON_NOT_FOUND)
+	if err := fetch(key); err != nil {
+		t.Errorf("an operator's current key: %v", err)
+	}
+}
+
+func TestASnapshotBringsTheIndexOfWork(t *testing.T) {
+	t.Parallel()
+	c := foundCluster(t, 3, func(g *genesis.Genesis) { g.Edition, g.Signers = genesis.FifthEdition, 2 })
+	hole := new(peephole)
+	for i, r := range c.replicas {
+		r.adjust = func(cfg *replica.Config) {
+			if cfg.LogBytes = 8 << 10; i == 2 {
+				hole.Application, cfg.Application = cfg.Application, hole
+			}
+		}
+		c.start(i)
+	}
+	c.register(3)
+	c.settle()
+	c.replicas[2].stop()
+	dealing := c.keyAtBoxes(c.request(c.spec(c.now().Add(votingTime))))[0]
+	for range 100 {
+		c.accept(c.signed(c.treasury, transfer(newKey(), 1), nil))
+	}
+	must(0, os.RemoveAll(filepath.Join(c.replicas[2].dir, "data")))
+	hole.loads.Store(0)
+	c.start(2)
+	c.settle()
+	got := must(only(c.world, 2, c.client.GetBlobs, &api.GetBlobsRequest{Hashes: [][]byte{hashOf(dealing)}}))
+	if hole.loads.Load() < 2 || !bytes.Equal(got.Blobs[0], dealing) {
+		t.Errorf("after %d loads of its state the replica gives %d bytes", hole.loads.Load(), len(got.Blobs[0]))
 	}
 }

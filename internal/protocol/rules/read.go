@@ -8,10 +8,13 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 )
 
-// NextDeadline returns the time of the earliest deadline, or zero if no job is open.
+// NextDeadline returns the time of the earliest deadline, or zero if no job is open. Seals that are left over are due at once.
 func (s *State) NextDeadline() time.Time {
 	if len(s.agenda) == 0 {
 		return time.Time{}
+	}
+	if s.sealsLeft {
+		return time.UnixMilli(s.step.now + 1)
 	}
 	return time.UnixMilli(s.agenda[0].record.DeadlineMs)
 }

@@ -73,9 +73,19 @@ type Gauge struct {
 	// lacking may then be waiting for a processor there, and spares would only join the queue.
 	Swamped func() bool
 
-	mu               sync.Mutex
-	counted          time.Time
-	dealings, shares queue
+	// Shard, if set, says where a job's work is checked. Each such place has a backlog of its own.
+	Shard func(*api.Job) uint32
+	// Behind, if set, is like Swamped, for one of those.
+	Behind func(shard uint32) bool
+
+	mu      sync.Mutex
+	counted time.Time
+	queues  map[queueName]*queue
+}
+
+type queueName struct {
+	shard    uint32
+	dealings bool
 }
 
 // A queue is the backlog of one kind of message.
@@ -95,8 +105,12 @@ func (g *Gauge) Stuck(job *api.Job, now time.Time) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.count(now)
-	q, each := g.queueOf(job)
-	if g.Swamped != nil && g.Swamped() {
+	name := g.nameOf(job)
+	q, each := g.queue(name, now), perShare
+	if name.dealings {
+		each = perDealing
+	}
+	if (g.Swamped != nil && g.Swamped()) || (g.Behind != nil && g.Behind(name.shard)) {
 		each *= swampedSlowdown
 	}
 	// Before a quarter has come, silence only means that everyone is still proving.
@@ -106,33 +120,43 @@ func (g *Gauge) Stuck(job *api.Job, now time.Time) bool {
 	return stalled || age(job, now) >= MaxAge || (!draining && age(job, now) >= time.Duration(q.missing+q.undrawn)*each)
 }
 
-func (g *Gauge) queueOf(job *api.Job) (q *queue, each time.Duration) {
-	if job.Stage == api.Stage_STAGE_KEYGEN {
-		return &g.dealings, perDealing
+func (g *Gauge) nameOf(job *api.Job) queueName {
+	name := queueName{dealings: job.Stage <= api.Stage_STAGE_KEYGEN}
+	if g.Shard != nil {
+		name.shard = g.Shard(job)
 	}
-	return &g.shares, perShare
+	return name
+}
+
+func (g *Gauge) queue(name queueName, now time.Time) *queue {
+	if g.queues == nil {
+		g.queues = map[queueName]*queue{}
+	}
+	if g.queues[name] == nil {
+		g.queues[name] = &queue{levelSince: now}
+	}
+	return g.queues[name]
 }
 
 func (g *Gauge) count(now time.Time) {
 	if now.Sub(g.counted).Abs() < Freshness {
 		return
 	}
-	queues := []*queue{&g.dealings, &g.shares}
-	for _, q := range queues {
+	for _, q := range g.queues {
 		q.missing, q.wanted, q.undrawn = 0, 0, 0
 	}
 	for _, job := range g.Open() {
 		if job.Stage == api.Stage_STAGE_DRAWING {
-			g.dealings.undrawn += int(job.Spec().GetThreshold())
+			g.queue(g.nameOf(job), now).undrawn += int(job.Spec().GetThreshold())
 		} else if missing := Missing(job); missing > 0 && age(job, now) < MaxAge {
-			q, _ := g.queueOf(job)
+			q := g.queue(g.nameOf(job), now)
 			q.missing += missing
 			q.wanted += int(job.Spec().GetThreshold())
 		}
 	}
 	// Nothing is counted while no spare asks, and nothing is known of that time.
 	unwatched := now.Sub(g.counted) > time.Second
-	for _, q := range queues {
+	for _, q := range g.queues {
 		level := q.missing + q.undrawn
 		if change := level - q.level; unwatched || max(change, -change) >= stallChange {
 			q.level, q.levelSince, q.fell = level, now, !unwatched && change < 0

@@ -40,6 +40,8 @@ type View struct {
 	RoundTrip time.Duration
 	// Lag is how long this replica is kept waiting for a processor.
 	Lag time.Duration
+	// Behind is set while the boxes that check these jobs' dealings cannot keep up.
+	Behind bool
 }
 
 // NewPacer returns a pacer that calls look whenever a job is waiting.
@@ -110,7 +112,7 @@ func (p *Pacer) hasRoom() bool {
 	return p.window.admits(slices, view)
 }
 
-// strained reports whether the leader has lately been short of processor time.
+// strained reports whether the leader, or the boxes, have lately been short of processor time.
 func (p *Pacer) strained() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()

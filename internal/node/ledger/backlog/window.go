@@ -21,7 +21,7 @@ const (
 )
 
 // A window finds how much a network can take, as TCP's does: it widens slowly
-// while it is full, and narrows sharply when the leader lags.
+// while it is full, and narrows sharply when the leader lags, or the boxes do.
 type window struct {
 	width            float64
 	looked, narrowed time.Time
@@ -34,11 +34,12 @@ func (w *window) admits(slices int64, view View) bool {
 	if w.looked = view.Now; elapsed.Abs() > forgetAfter {
 		w.width, elapsed = firstWidth, 0
 	}
-	if view.Lag >= maxLag && view.Now.Sub(w.narrowed).Abs() >= narrowEvery {
+	strained := view.Lag >= maxLag || view.Behind
+	if strained && view.Now.Sub(w.narrowed).Abs() >= narrowEvery {
 		w.width, w.narrowed = max(w.width*2/3, narrowest), view.Now
 	}
 	room := slices < w.distance.widen(int64(w.width), view.RoundTrip)
-	if !room && view.Lag < maxLag {
+	if !room && !strained {
 		w.width = min(w.width+growth*min(elapsed.Abs(), narrowEvery).Seconds(), widest)
 	}
 	return room

@@ -12,9 +12,9 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/net/verify"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/cost"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
-	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 const (
@@ -141,53 +141,26 @@ func (s *Service) GetSlices(ctx context.Context, request *api.GetSlicesRequest) 
 		return nil, err
 	}
 	kept, err := s.state.HasDealings(record)
-	seats := records.Seats(record.Spec())
 	switch {
 	case err != nil:
 		return nil, err
-	case record.Keyed == nil && record.Stage.Final():
-		return nil, api.Refuse(api.Reason_REASON_TOO_LATE, "job %d ended with no key", record.Id)
-	case record.Keyed == nil:
+	case record.Keyed == nil && !record.Stage.Final():
 		return nil, api.Refuse(api.Reason_REASON_TOO_EARLY, "job %d has no key yet", record.Id)
-	case !kept:
+	case record.Keyed != nil && !kept:
 		return nil, api.Refuse(api.Reason_REASON_GONE, "the dealings of job %d have outlived their retention", record.Id)
-	case len(request.Members) > int(seats):
-		return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "job %d has only %d seats", record.Id, seats)
-	case request.Dealt && (len(request.Members) != 1 || request.Members[0] < 1 || request.Members[0] > uint32(len(record.Drawn.Committee))):
-		return nil, api.Refuse(api.Reason_REASON_MALFORMED, "dealt slices are given for one member of job %d at a time", record.Id)
-	case len(request.Members) == 0:
-		return new(api.GetSlicesResponse), nil
 	}
-	for _, member := range request.Members {
-		if member < 1 || member > seats {
-			return nil, api.Refuse(api.Reason_REASON_MALFORMED, "job %d has no member %d", record.Id, member)
-		}
-	}
-	switch atBoxes, err := s.state.DealtAtBoxes(record); {
-	case err != nil:
+	atBoxes, err := s.state.DealtAtBoxes(record)
+	if err := cmp.Or(verify.CheckSlicesRequest(record, request), err); err != nil {
 		return nil, err
-	case atBoxes:
-		response, err := s.shards.Slices(ctx, record, request)
-		return response, cmp.Or(err, limit.Reserve(ctx, proto.Size(response)))
-	case request.Dealt:
-		return s.dealtSlices(ctx, record, request.Members[0], request.FirstDealing)
 	}
-	slices, err := s.verifier.Slices(ctx, record, cost.OfDealings)
+	var response *api.GetSlicesResponse
+	if atBoxes && len(request.Members) > 0 {
+		response, err = s.shards.Slices(ctx, record, request)
+	} else {
+		response, err = s.verifier.AnswerSlices(ctx, record, request, cost.OfDealings)
+	}
 	if err != nil {
 		return nil, replica.Named(err)
 	}
-	response := new(api.GetSlicesResponse)
-	for _, member := range request.Members {
-		response.Slices = append(response.Slices, slices[member-1])
-	}
-	return response, nil
-}
-
-func (s *Service) dealtSlices(ctx context.Context, record *api.Job, member, first uint32) (*api.GetSlicesResponse, error) {
-	dealt, err := s.verifier.DealtSlices(ctx, record, int(member), cost.OfDealings)
-	if err != nil {
-		return nil, replica.Named(err)
-	}
-	part := records.DealtPart(dealt, first)
-	return part, limit.Reserve(ctx, len(part.Dealt)*len(dealt[0].Slice))
+	return response, limit.Reserve(ctx, proto.Size(response))
 }

@@ -50,14 +50,14 @@ func (w *writer) withoutCarried(record *api.Job, blobs [][32]byte) [][32]byte {
 	return blobs
 }
 
-// DealtAtBoxes reports whether only a job's boxes have one of its dealings.
+// DealtAtBoxes reports whether the replicas have none of a job's dealings. One that was dealing as edition 5 began has some of each kind.
 func (s *State) DealtAtBoxes(record *api.Job) (bool, error) {
 	for _, piece := range dealingsOf(record) {
-		if entry, err := s.get(carriedKey(piece)); entry != nil || err != nil {
-			return entry != nil, err
+		if entry, err := s.get(carriedKey(piece)); entry == nil {
+			return false, err
 		}
 	}
-	return false, nil
+	return true, nil
 }
 
 // Locate returns the job whose boxes have the bytes with this hash, or nil if they are a blob or a
