@@ -195,3 +195,23 @@ func (l *lastLines) tail() string {
 	defer l.mu.Unlock()
 	return strings.Join(l.lines, "")
 }
+
+// Metric returns the sum of a counter's or a gauge's values in the node's present run, or a histogram's count.
+func (n *Node) Metric(name string) (sum float64) {
+	n.network.t.Helper()
+	p := n.process.Load()
+	if p == nil {
+		return 0
+	}
+	families, err := p.Metrics.Gather()
+	n.network.check(err)
+	for _, family := range families {
+		if family.GetName() != name {
+			continue
+		}
+		for _, m := range family.Metric {
+			sum += m.GetCounter().GetValue() + m.GetGauge().GetValue() + float64(m.GetHistogram().GetSampleCount())
+		}
+	}
+	return sum
+}

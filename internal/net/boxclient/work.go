@@ -16,13 +16,15 @@ import (
 // A lane is a connection of its own to a box.
 type lane struct {
 	apiconnect.WorkServiceClient
-	box  *box
-	http *http.Client
+	status apiconnect.BoxServiceClient
+	box    *box
+	http   *http.Client
 }
 
 func (b *box) newLane() *lane {
 	l := &lane{box: b, http: b.client.dialer.Client(b.key)}
 	l.WorkServiceClient = apiconnect.NewWorkServiceClient(l, "https://box", rpc.ClientOptions())
+	l.status = apiconnect.NewBoxServiceClient(l, "https://box", rpc.ClientOptions())
 	return l
 }
 
@@ -34,6 +36,12 @@ func (s *Shard) StoreWork(ctx context.Context, keeper uint32, dealings bool, req
 		return s.boxes[keeper-1].dealings.StoreWork(ctx, request)
 	}
 	return s.boxes[keeper-1].shares.StoreWork(ctx, request)
+}
+
+// ConnectForShares opens the connection by which shares are stored at a box, unless it is open.
+func (s *Shard) ConnectForShares(ctx context.Context, keeper uint32) error {
+	_, err := s.boxes[keeper-1].shares.status.GetBoxStatus(ctx, &api.GetBoxStatusRequest{})
+	return err
 }
 
 // Combine gives a Publish to the carrier that sent the shares, once.
