@@ -109,12 +109,12 @@ func (c *Carrier) deliver(ctx context.Context, l *lane, p parcel) error {
 			return err
 		}
 		next := p.after(landed)
-		if next.final {
-			return next.verdict
-		}
 		p.progress.stuck.Store(landed.err != nil)
 		if settled, err := awaitLog(ctx, c.cfg.Holder, p.Piece, time.After(next.pause), new(time.Time)); settled {
 			return err
+		}
+		if next.final {
+			return next.verdict
 		}
 		c.cfg.Metrics.retries.Inc()
 	}
@@ -174,10 +174,10 @@ type history struct {
 }
 
 type decision struct {
+	// pause is how long to wait for the log. Then comes the next try, or a final verdict.
+	pause   time.Duration
 	final   bool
 	verdict error
-	// pause is how long to wait for the log before the next try.
-	pause time.Duration
 }
 
 // after believes no box's objection, and no one replica. Where the log stays silent, it takes the same verdict twice in a row.
@@ -186,13 +186,9 @@ func (h *history) after(o outcome) decision {
 	if o.err != nil || o.verdict.Retryable() {
 		return decision{pause: min(hedge.LeastPause<<min(h.tries, 8), hedge.LongestPause)}
 	}
-	again := h.answers > 0 && h.said == o.verdict
-	h.said, h.answers = o.verdict, h.answers+1
-	switch {
-	case !again:
-		return decision{pause: intake.WorkLag}
-	case o.verdict == api.Reason_REASON_UNSPECIFIED:
-		return decision{final: true}
+	next := decision{pause: intake.WorkLag, final: h.answers > 0 && h.said == o.verdict}
+	if h.said, h.answers = o.verdict, h.answers+1; o.verdict != api.Reason_REASON_UNSPECIFIED {
+		next.verdict = api.Refuse(o.verdict, "the ledger did not take this work")
 	}
-	return decision{final: true, verdict: api.Refuse(o.verdict, "the ledger did not take this work")}
+	return next
 }

@@ -32,8 +32,15 @@ func (c *Carrier) gatherWords(ctx context.Context, batch []*parcel) (*words, err
 	calls := make([]call, health.Len())
 	var failure error
 	err := hedge.Run(ctx, hedge.Call[*api.StoreWorkResponse]{
-		Peers: health.From(uint64(self)), Insist: true, Health: health, Want: c.cfg.Quorum, Patience: patience,
-		Vouched: func(box int) time.Time { return calls[box].vouchedUntil() },
+		Peers: health.From(uint64(self)), Insist: true, Health: health, Want: c.cfg.Quorum,
+		// A race multiplies its patience by the boxes that are asked together. Here each has the same, unless it seems dead.
+		Patience: patience / time.Duration(c.cfg.Quorum),
+		Vouched: func(box int) time.Time {
+			if began := calls[box].began.Load(); began != nil && !health.IsSuspect(box) && began.Add(patience).After(calls[box].vouchedUntil()) {
+				return began.Add(patience)
+			}
+			return calls[box].vouchedUntil()
+		},
 		Ask: func(ctx context.Context, box int) (*api.StoreWorkResponse, error) {
 			calls[box].began.Store(new(time.Now()))
 			if box == self {

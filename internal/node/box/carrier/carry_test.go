@@ -1,0 +1,286 @@
+package carrier
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+const keygen, decrypting = api.Stage_STAGE_KEYGEN, api.Stage_STAGE_DECRYPTING
+
+var errDown = api.Refuse(api.Reason_REASON_UNAVAILABLE, "it is down")
+
+func sizes(commands []*api.SubmitWorkRequest) (pieces []int) {
+	for _, command := range commands {
+		pieces = append(pieces, len(command.Work.Pieces))
+	}
+	return pieces
+}
+
+func TestAPieceWaitsOnlyIfAnotherHasJustLeft(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		began := time.Now()
+		first := r.send(r.piece(r.open(keygen, nil), 1, "a"), nil)
+		var rest []<-chan error
+		for range 300 {
+			rest = append(rest, r.send(r.piece(r.open(keygen, nil), 1, "b"), nil))
+		}
+		r.wantTaken(first)
+		if took := time.Since(began); took != 3*roundTrip {
+			t.Errorf("the first took %v", took)
+		}
+		r.wantTaken(rest...)
+		commands, stores := r.sent()
+		if got := slices.Sorted(slices.Values(sizes(commands))); !slices.Equal(got, []int{1, 44, 256}) || len(stores[3]) > 0 || time.Since(began) != 3*roundTrip+gather {
+			t.Errorf("batches of %v took %v, and a third box had %d", got, time.Since(began), len(stores[3]))
+		}
+	})
+}
+
+func TestOnlyWhatAPollNeedsIsChecked(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		id := r.open(keygen, nil)
+		if err := <-r.send(r.piece(id, 1, "false"), nil); api.ReasonOf(err) != api.Reason_REASON_BAD_PROOF {
+			t.Errorf("a false piece got %v", err)
+		}
+		again := r.piece(id, 2, "a")
+		needed := []<-chan error{r.send(again, nil), r.send(again, nil), r.send(r.piece(id, 3, "a"), nil), r.send(r.piece(id, 4, "a"), nil)}
+		var step api.CarryResponse_Step
+		spare := <-r.send(r.piece(id, 5, "a"), func(response *api.CarryResponse) { step = response.Step })
+		r.wantTaken(needed...)
+		if api.ReasonOf(spare) != api.Reason_REASON_TOO_LATE || step != api.CarryResponse_STEP_SPARE || r.checks != 1+threshold {
+			t.Errorf("after %d checks, the spare heard %v and %v", r.checks, step, spare)
+		}
+	})
+}
+
+func TestLargePiecesStayWithinEveryBound(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		var storing atomic.Int64
+		r.box = func(ctx context.Context, _ uint32, request *api.StoreWorkRequest) (*api.StoreWorkResponse, error) {
+			size := int64(0)
+			for _, piece := range request.Pieces {
+				size += int64(len(piece.Attachment))
+			}
+			if storing.Add(size) > int64(r.dealings.queue.room) || size > batchBytes {
+				t.Errorf("a store has %d bytes, of %d in flight", size, storing.Load())
+			}
+			defer storing.Add(-size)
+			return nil, sleep.For(ctx, 100*time.Millisecond)
+		}
+		var dealings []<-chan error
+		for range 100 {
+			dealings = append(dealings, r.send(r.piece(r.open(keygen, nil), 1, strings.Repeat("a", 1<<19)), nil))
+		}
+		id, began := r.open(decrypting, nil), time.Now()
+		r.wantTaken(r.send(r.piece(id, 1, "a"), nil), r.send(r.piece(id, 2, "a"), nil), r.send(r.piece(id, 3, "a"), nil))
+		if took := time.Since(began); took > 3*roundTrip+100*time.Millisecond+gather {
+			t.Errorf("shares took %v behind the dealings", took)
+		}
+		r.wantTaken(dealings...)
+	})
+}
+
+func TestALastingPieceGoesAloneWithItsBytesAndNoPadding(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		plain, locked := r.open(keygen, nil), r.open(keygen, []byte("key"))
+		padded := r.piece(locked, 1, "lasts")
+		padded.Write.SavedAttachment = make([]byte, 2<<20)
+		r.wantTaken(r.send(r.piece(plain, 1, "a"), nil), r.send(r.piece(plain, 2, "a"), nil), r.send(padded, nil), r.send(r.piece(plain, 3, "a"), nil))
+		commands, _ := r.sent()
+		lasting := slices.DeleteFunc(commands, func(c *api.SubmitWorkRequest) bool { return c.Lasting == nil })
+		if len(lasting) != 1 || len(lasting[0].Work.Pieces) != 1 || string(lasting[0].Lasting) != "lasts" {
+			t.Errorf("the ledger was sent %v", lasting)
+		}
+	})
+}
+
+func objectTo(request *api.StoreWorkRequest, attachment string, reason api.Reason) *api.StoreWorkResponse {
+	at := slices.IndexFunc(request.Pieces, func(p *api.StoreWorkRequest_Piece) bool { return bytes.Equal(p.Attachment, []byte(attachment)) })
+	if at < 0 {
+		return nil
+	}
+	verdicts := make([]api.Reason, len(request.Pieces))
+	verdicts[at] = reason
+	return &api.StoreWorkResponse{Verdicts: verdicts}
+}
+
+func TestABoxThatFailsOrLiesIsPassedOver(t *testing.T) {
+	type response = api.StoreWorkResponse
+	now := func() *api.WorkWord { return &api.WorkWord{TimeMs: time.Now().UnixMilli()} }
+	for name, answer := range map[string]func(context.Context, *api.StoreWorkRequest) (*response, error){
+		"dead": func(context.Context, *api.StoreWorkRequest) (*response, error) { return nil, errDown },
+		"hung": func(ctx context.Context, _ *api.StoreWorkRequest) (*response, error) {
+			return nil, sleep.For(ctx, time.Hour)
+		},
+		"slow": func(ctx context.Context, _ *api.StoreWorkRequest) (*response, error) {
+			return nil, sleep.For(ctx, 500*time.Millisecond)
+		},
+		"empty": func(context.Context, *api.StoreWorkRequest) (*response, error) { return new(response), nil },
+		"false verdict": func(_ context.Context, request *api.StoreWorkRequest) (*response, error) {
+			return objectTo(request, "a", api.Reason_REASON_BAD_PROOF), nil
+		},
+		"another's word": func(_ context.Context, request *api.StoreWorkRequest) (*response, error) {
+			return signedBy(3, request, now()), nil
+		},
+		"word for nothing": func(context.Context, *api.StoreWorkRequest) (*response, error) {
+			return signedBy(2, new(api.StoreWorkRequest), now()), nil
+		},
+		"word about to lapse": func(_ context.Context, request *api.StoreWorkRequest) (*response, error) {
+			return signedBy(2, request, &api.WorkWord{TimeMs: time.Now().Add(-9900 * time.Millisecond).UnixMilli()}), nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, func(t *testing.T, r *rig) {
+				r.box = func(ctx context.Context, keeper uint32, request *api.StoreWorkRequest) (*response, error) {
+					if keeper == 2 {
+						return answer(ctx, request)
+					}
+					return nil, nil
+				}
+				for _, most := range []time.Duration{sharePatience + 3*roundTrip, 4 * roundTrip} {
+					id, began := r.open(decrypting, nil), time.Now()
+					r.wantTaken(r.send(r.piece(id, 1, "a"), nil), r.send(r.piece(id, 2, "a"), nil), r.send(r.piece(id, 3, "a"), nil))
+					if took := time.Since(began); took > most+gather {
+						t.Errorf("it took %v, and not %v", took, most)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestACarrierWhoseDiskHangsStillCarries(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		r.keep = func(ctx context.Context) error { return sleep.For(ctx, time.Hour) }
+		r.wantTaken(r.send(r.piece(r.open(decrypting, nil), 1, "a"), nil))
+		if commands, _ := r.sent(); len(commands) != 1 || commands[0].Work.Words[0].Keeper != 2 {
+			t.Errorf("the ledger was sent %v", commands)
+		}
+	})
+}
+
+func TestAPieceThatBoxesRefuseHoldsUpNoOtherAndIsNotRefused(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		began := time.Now()
+		r.box = func(_ context.Context, keeper uint32, request *api.StoreWorkRequest) (*api.StoreWorkResponse, error) {
+			switch {
+			case keeper == 3:
+				return nil, errDown
+			case time.Since(began) < 10*time.Second:
+				return objectTo(request, "disliked", api.Reason_REASON_BAD_PROOF), nil
+			}
+			return nil, nil
+		}
+		var lastSign time.Duration
+		id := r.open(keygen, nil)
+		first := r.send(r.piece(id, 1, "a"), nil)
+		disliked := r.send(r.piece(id, 2, "disliked"), func(response *api.CarryResponse) {
+			if response.Step != api.CarryResponse_STEP_TAKEN {
+				lastSign = time.Since(began)
+			}
+		})
+		if r.wantTaken(first, r.send(r.piece(id, 3, "a"), nil)); time.Since(began) > 5*roundTrip+gather {
+			t.Errorf("the others took %v", time.Since(began))
+		}
+		if r.wantTaken(disliked); lastSign > 5*roundTrip {
+			t.Errorf("its member was told of progress after %v", lastSign)
+		}
+	})
+}
+
+func TestWordsAreRenewedWithoutTheBytesUnlessABoxHasLostThem(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		began := time.Now()
+		r.ledger = func(*api.SubmitWorkRequest, int) ([]api.Reason, error) {
+			if time.Since(began) < 25*time.Second {
+				return nil, errDown
+			}
+			return nil, nil
+		}
+		var wiped atomic.Bool
+		r.box = func(_ context.Context, _ uint32, request *api.StoreWorkRequest) (*api.StoreWorkResponse, error) {
+			if time.Since(began) > 12*time.Second && !wiped.Swap(true) {
+				return objectTo(request, "", api.Reason_REASON_NOT_FOUND), nil
+			}
+			return nil, nil
+		}
+		r.wantTaken(r.send(r.piece(r.open(keygen, nil), 1, "a"), nil))
+		_, stores := r.sent()
+		if whole := slices.DeleteFunc(stores[2], func(s *api.StoreWorkRequest) bool { return s.Pieces[0].Attachment == nil }); len(whole) != 2 || r.checks != 1 {
+			t.Errorf("the bytes were sent %d times, and checked here %d", len(whole), r.checks)
+		}
+	})
+}
+
+func TestOneReplicasVerdictSettlesNothing(t *testing.T) {
+	for _, lie := range []api.Reason{api.Reason_REASON_UNSPECIFIED, api.Reason_REASON_TOO_LATE} {
+		withRig(t, func(t *testing.T, r *rig) {
+			r.ledger = func(_ *api.SubmitWorkRequest, try int) ([]api.Reason, error) {
+				if try == 0 {
+					return []api.Reason{lie}, nil
+				}
+				return nil, nil
+			}
+			id := r.open(keygen, nil)
+			r.wantTaken(r.send(r.piece(id, 1, "a"), nil))
+			if job, _ := r.Poll(id); len(job.Dealings) != 1 {
+				t.Errorf("told %v, the carrier left the poll without the piece", lie)
+			}
+		})
+	}
+	withRig(t, func(t *testing.T, r *rig) {
+		r.ledger = func(*api.SubmitWorkRequest, int) ([]api.Reason, error) {
+			return []api.Reason{api.Reason_REASON_EXPIRED}, nil
+		}
+		if err := <-r.send(r.piece(r.open(keygen, nil), 1, "a"), nil); api.ReasonOf(err) != api.Reason_REASON_EXPIRED {
+			t.Errorf("two replicas' verdict came back as %v", err)
+		}
+	})
+}
+
+func TestAPieceThatSpoilsItsCommandIsLeftAloneAndGivenUp(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		id := r.open(keygen, nil)
+		spoiler := r.piece(id, 2, "a")
+		r.ledger = func(request *api.SubmitWorkRequest, _ int) ([]api.Reason, error) {
+			if slices.ContainsFunc(request.Work.Pieces, func(p *api.Work_Piece) bool { return bytes.Equal(p.Write.Write, spoiler.Write.Write) }) {
+				return nil, api.Refuse(api.Reason_REASON_MALFORMED, "it cannot be read")
+			}
+			return nil, nil
+		}
+		first, spoilt := r.send(r.piece(id, 1, "a"), nil), r.send(spoiler, nil)
+		r.wantTaken(first, r.send(r.piece(id, 3, "a"), nil))
+		if err := <-spoilt; !errors.Is(err, errGaveUp) {
+			t.Errorf("it ended with %v", err)
+		}
+	})
+}
+
+func TestAnEmptyCallLooksForBoxesThatAreNotBehind(t *testing.T) {
+	for name, test := range map[string]struct {
+		behind, dead uint32
+		want         uint32
+	}{"none": {want: 2}, "one behind": {behind: 2, want: 3}, "and one dead": {behind: 2, dead: 3, want: 2}} {
+		withRig(t, func(t *testing.T, r *rig) {
+			r.box = func(_ context.Context, keeper uint32, request *api.StoreWorkRequest) (*api.StoreWorkResponse, error) {
+				if keeper == test.dead {
+					return nil, errDown
+				}
+				return signedBy(keeper, request, &api.WorkWord{TimeMs: time.Now().UnixMilli(), Behind: keeper == test.behind}), nil
+			}
+			r.wantTaken(r.send(new(api.CarryRequest), nil))
+			if commands, _ := r.sent(); len(commands) != 1 || len(commands[0].Work.Pieces) != 0 || commands[0].Work.Words[1].Keeper != test.want {
+				t.Errorf("%s: the ledger was sent %v", name, commands)
+			}
+		})
+	}
+}
