@@ -19,6 +19,10 @@ const maxGroup = 16 << 20
 // Renew reports whether the store has a ballot whole and sound. If so it will not delete that before
 // the expiry. To make that last, give [Store.Keep] the row with no pieces.
 func (s *Store) Renew(row *api.Row, source Source, expiresMs int64) (has bool) {
+	// Most are new. A change remembers that, for the one that will index the ballot.
+	if s.update(func(c *change) { has = c.entry(keyOf(row)).Segment != 0 }) != nil || !has {
+		return false
+	}
 	if _, _, err := s.Read(row, true); err != nil || s.Unwritable() != nil {
 		return false
 	}
@@ -34,7 +38,7 @@ func (s *Store) Renew(row *api.Row, source Source, expiresMs int64) (has bool) {
 
 // IsChargedToAnother reports whether a ballot counts among the untaken bytes of some other source.
 func (s *Store) IsChargedToAnother(row *api.Row, source Source) bool {
-	e := s.entry(s.db, keyOf(row))
+	e := s.entry(keyOf(row))
 	return e.untaken() && e.Source != source
 }
 

@@ -30,7 +30,11 @@ const (
 )
 
 func numbered(table byte, numbers ...uint64) []byte {
-	k := append(make([]byte, 0, 1+8*len(numbers)), table)
+	return appendNumbered(make([]byte, 0, 1+8*len(numbers)), table, numbers)
+}
+
+func appendNumbered(k []byte, table byte, numbers []uint64) []byte {
+	k = append(k, table)
 	for _, number := range numbers {
 		k = binary.BigEndian.AppendUint64(k, number)
 	}
@@ -41,7 +45,7 @@ func numbered(table byte, numbers ...uint64) []byte {
 func numberAt(k []byte, place int) uint64 { return binary.BigEndian.Uint64(k[1+8*place:]) }
 
 func (k key) in(table byte, numbers ...uint64) []byte {
-	return append(numbered(table, numbers...), k[:]...)
+	return append(appendNumbered(make([]byte, 0, 1+8*len(numbers)+len(k)), table, numbers), k[:]...)
 }
 
 // keyIn undoes [key.in].
@@ -83,7 +87,7 @@ func (s *Store) load() (err error) {
 	}
 	for _, table := range []byte{tableExpiries, tableBare, tableDealings, tableWhole} {
 		for k := range s.scan(numbered(table), nil) {
-			if e := s.entry(s.db, keyIn(k)); table != tableWhole || !e.wantsForPoll(keyIn(k)) { // or it is counted already
+			if e := s.storedEntry(s.db, keyIn(k)); table != tableWhole || !e.wantsForPoll(keyIn(k)) { // or it is counted already
 				s.count(keyIn(k), e, +1)
 			}
 		}

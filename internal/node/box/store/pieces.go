@@ -144,4 +144,4 @@ func (s *Store) LackingDealings() (wants []Want) {
 }
 
 // Holders returns those that the log names for a ballot or a piece, as in [api.Bundled], or zero.
-func (s *Store) Holders(row *api.Row) uint32 { return uint32(s.entry(s.db, keyOf(row)).Holders) }
+func (s *Store) Holders(row *api.Row) uint32 { return uint32(s.entry(keyOf(row)).Holders) }

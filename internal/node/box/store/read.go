@@ -76,7 +76,7 @@ func (s *Store) read(k key, withProof bool, buffer []byte) (reading, error) {
 func (r *Reader) read(k key, withProof bool, buffer []byte) (reading, error) {
 	s := r.s
 	for {
-		e := s.entry(s.db, k)
+		e := s.entry(k)
 		if e.Segment == 0 {
 			return reading{}, cmp.Or(s.Err(), ErrLacking)
 		}
@@ -141,7 +141,7 @@ func (s *Store) Damages() uint64 { return s.damages.Load() }
 
 // Standing says whether the log has taken a ballot that is still kept, and whether the store should have more of it than it does.
 func (s *Store) Standing(row *api.Row) (taken, wanted bool) {
-	e := s.entry(s.db, keyOf(row))
+	e := s.entry(keyOf(row))
 	return e.Taken, e.wants(keyOf(row))
 }
 

@@ -18,6 +18,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quorumglass/quorumglass/internal/node/box/recent"
 )
 
 var (
@@ -88,6 +90,8 @@ type state struct {
 	lackingDealings map[key]uint8
 	// passedOver is how many of the first leaves may have work that the index lacks.
 	passedOver int64
+	// recent has the entries that were last read or written in a change.
+	recent *recent.Map[key, entry]
 	// missing counts the ballots that are wanted, and overdue those of them that were taken before leaf number mark.
 	missing, overdue int64
 	mark             uint64
@@ -125,6 +129,7 @@ func open(cfg Config, lockErr error) (*Store, error) {
 	s.writing, s.endWriting = context.WithCancelCause(context.Background())
 	s.indexDisk = indexDisk{FS: cfg.FS, s: s, memory: vfs.NewMem()}
 	s.state = state{polls: map[uint64]Poll{}, ownGateways: map[string]int{}, segments: map[uint64]*segment{}, untaken: map[Source]int64{}, untakenIn: map[uint64]int64{}, lackingDealings: map[key]uint8{}}
+	s.recent = recent.New[key, entry](recentEntries)
 	if s.unsure = lockErr != nil; s.unsure {
 		s.StopWriting(lockErr)
 	}
