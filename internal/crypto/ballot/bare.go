@@ -28,6 +28,15 @@ func RowOfBare(data []byte) (Row, error) {
 	return s.Row(), nil
 }
 
+// CiphertextOfBare returns that part of a bare ballot, or nil if it is none. It hashes nothing.
+func CiphertextOfBare(data []byte) []byte {
+	h, err := PeekHeader(data)
+	if err != nil || len(data) != h.stubSize()+h.ciphertextSize {
+		return nil
+	}
+	return data[h.stubSize():]
+}
+
 func checkBare(data []byte) (Stub, error) {
 	s, ciphertext, err := cutBare(data)
 	if err == nil && formatOf(data).version.HashCiphertext(ciphertext).Digest() != s.ciphertext {

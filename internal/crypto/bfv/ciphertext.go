@@ -33,6 +33,9 @@ func ParseCiphertext(profile Profile, k int, data []byte) (*Ciphertext, error) {
 	return c, nil
 }
 
+// Parse is [ParseCiphertext] into the memory of c, which is of no use after an error.
+func (c *Ciphertext) Parse(data []byte) error { return c.decode(data) }
+
 func (c *Ciphertext) decode(data []byte) error { return unpack("a ciphertext", c.elements, data) }
 
 func (c *Ciphertext) c1() vector { return c.elements[:c.profile.Degree()] }

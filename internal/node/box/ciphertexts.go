@@ -22,10 +22,27 @@ type ciphertexts struct {
 	disk *store.Reader
 	// borrowed has the last bare ballots that were fetched and not stored, by their digests.
 	borrowed map[string][]byte
+	// These are used again for each row.
+	buffer  []byte
+	decoded *bfv.Ciphertext
 }
 
 func (t *tally) ciphertexts() *ciphertexts {
-	return &ciphertexts{t, t.o.store.NewReader(), map[string][]byte{}}
+	return &ciphertexts{tally: t, disk: t.o.store.NewReader(), borrowed: map[string][]byte{}}
+}
+
+// fromMemory returns a first ballot's ciphertext if it was checked lately, and otherwise nil. It is good until the next call.
+func (c *ciphertexts) fromMemory(row *api.Row) (_ *bfv.Ciphertext, err error) {
+	data := c.o.checked.take(row)
+	if data == nil {
+		return nil, nil
+	}
+	if c.decoded == nil {
+		if c.decoded, err = bfv.NewCiphertext(c.params.Profile, c.params.Slots); err != nil {
+			return nil, err
+		}
+	}
+	return c.decoded, c.decoded.Parse(data)
 }
 
 // first returns the ballot of the first of some rows. The rest will be asked for next. It checks the ciphertext

@@ -52,7 +52,7 @@ type pieceFetcher struct {
 	news  chan struct{}
 
 	mu      sync.Mutex
-	flights map[[intake.RowSize]byte]*flight
+	flights map[rowKey]*flight
 }
 
 // A flight is one piece's fetch, from its call until it is stored.
@@ -64,7 +64,7 @@ type flight struct {
 }
 
 func newPieceFetcher(life context.Context, o *opening, peers *boxclient.Shard) *pieceFetcher {
-	return &pieceFetcher{o: o, life: life, peers: peers, news: make(chan struct{}, 1), flights: map[[intake.RowSize]byte]*flight{}}
+	return &pieceFetcher{o: o, life: life, peers: peers, news: make(chan struct{}, 1), flights: map[rowKey]*flight{}}
 }
 
 // wake is called when leaves have been read.
@@ -147,18 +147,13 @@ func (f *pieceFetcher) get(ctx context.Context, row *api.Row) ([]byte, error) {
 
 // board returns a piece's flight. Its first caller must fly it.
 func (f *pieceFetcher) board(row *api.Row) (_ *flight, first bool) {
-	k := flightOf(row)
+	k := keyOf(row)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if first = f.flights[k] == nil; first {
 		f.flights[k] = &flight{fetched: make(chan struct{}), ended: make(chan struct{})}
 	}
 	return f.flights[k], first
-}
-
-func flightOf(row *api.Row) (k [intake.RowSize]byte) {
-	intake.AppendRow(k[:0], row)
-	return k
 }
 
 // fly gets a piece, and stores it if it is wanted and there is room. It tries the former boxes last, if it is given any.
@@ -179,7 +174,7 @@ func (f *pieceFetcher) fly(ctx context.Context, flight *flight, row *api.Row, fo
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	delete(f.flights, flightOf(row))
+	delete(f.flights, keyOf(row))
 	close(flight.ended)
 }
 
