@@ -30,6 +30,8 @@ type Config struct {
 	Patience time.Duration
 	// CacheBytes bounds the polls' keys that are kept. The default is 128 MiB.
 	CacheBytes int
+	// Keeps, if set, says which of the jobs that are requested are worth their memory. Any other is fetched if it is asked for.
+	Keeps func(*api.Requested) bool
 	// Trim, if set, is called between runs now and then, to drop what the caller keeps of final jobs.
 	Trim func()
 	Log  *slog.Logger

@@ -32,7 +32,7 @@ const (
 )
 
 // Known returns a job's record if that takes no call, and otherwise nil. It knows every open job
-// that was requested since Run began, or has been asked for. In a handler, it shows the whole run.
+// that was requested since Run began and is kept, or has been asked for. In a handler, it shows the whole run.
 func (f *Follower) Known(id uint64) *api.Job { return f.jobs.known(id) }
 
 // IsOpen reports whether a job is known, and not final.
@@ -158,7 +158,7 @@ func (all *jobs) advance(run *evidence.Run) (ended []uint64) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for _, leaf := range run.Leaves {
-		if leaf.GetRequested() != nil && all.open[leaf.Job] == nil {
+		if requested := leaf.GetRequested(); requested != nil && all.open[leaf.Job] == nil && (all.cfg.Keeps == nil || all.cfg.Keeps(requested)) {
 			all.open[leaf.Job] = new(job)
 		}
 		if j := all.open[leaf.Job]; j != nil && evidence.IsMilestone(leaf.Event.Event) {

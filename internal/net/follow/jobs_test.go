@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 )
 
 func TestOnlyOpenJobsOutlastTheirUse(t *testing.T) {
@@ -26,4 +27,16 @@ func TestOnlyOpenJobsOutlastTheirUse(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAJobThatIsNotKeptTakesNoMemory(t *testing.T) {
+	all, run := newJobs(Config{Keeps: func(requested *api.Requested) bool { return requested.Shard == 3 }}), new(evidence.Run)
+	for id := range uint64(80) {
+		requested := &api.Event{Job: id, Kind: &api.Event_Requested{Requested: &api.Requested{Shard: uint32(id % 8)}}}
+		drawn := &api.Event{Job: id, Kind: &api.Event_Drawn{Drawn: new(api.Drawn)}}
+		run.Leaves = append(run.Leaves, &evidence.Leaf{Event: evidence.Event{Event: requested, Index: 2 * id}}, &evidence.Leaf{Event: evidence.Event{Event: drawn, Index: 2*id + 1}})
+	}
+	if all.advance(run); len(all.open) != 10 || all.known(11).GetDrawn() == nil {
+		t.Errorf("it keeps %d jobs of one shard in eight, and knows %v", len(all.open), all.known(11))
+	}
 }

@@ -14,7 +14,7 @@ import (
 
 func (o *opening) newHolder(life context.Context) *holder.Holder {
 	return holder.New(life, holder.Config{
-		Network: o.network.Network, Scope: o.scope, Shard: o.shard, Keeper: o.keeper, Identity: o.cfg.Identity,
+		Network: o.network.Network, Scope: o.scope, Shard: o.shard, Keeper: o.keeper, Identity: o.cfg.Identity, RetentionMs: o.cfg.Genesis.RetentionMs,
 		Store: o.workStore(), Log: workLog{o}, Ledger: o.ledger,
 		Processors: o.processors, ScratchDir: o.cfg.Dir, Metrics: o.metrics.work, Logger: o.log,
 	})

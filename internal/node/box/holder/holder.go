@@ -51,6 +51,7 @@ type Config struct {
 	Scope         intake.Scope
 	Shard, Keeper uint32
 	Identity      ed25519.PrivateKey
+	RetentionMs   int64
 	Store         Store
 	Log           Log
 	Ledger        *ledgerclient.Client

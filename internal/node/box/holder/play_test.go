@@ -59,6 +59,9 @@ func (r *rig) draw(id uint64, edits ...func(*api.Requested)) *play {
 // reach has the box read a milestone.
 func (p *play) reach(stage api.Stage) *play {
 	p.job.Stage, p.job.Leaves = stage, append(p.job.Leaves, 0)
+	if stage.Final() {
+		p.job.Final = &api.Final{TimeMs: time.Now().UnixMilli()}
+	}
 	record := proto.CloneOf(p.job)
 	record.Anchors = nil
 	if p.log.records.Store(record.Id, record); stage.Final() {

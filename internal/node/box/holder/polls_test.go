@@ -105,6 +105,7 @@ func TestDealingsFromBeforeTheEditionComeFromTheReplicas(t *testing.T) {
 	run(t, bfv.Toy, func(r *rig) {
 		p := r.draw(1)
 		before, after := p.dealBy(1), p.dealBy(2)
+		p.job.Edition = 0
 		r.replicas.put(before.Attachment)
 		p.want(held, after)
 		p.take(after)
@@ -218,7 +219,10 @@ func TestReadWork(t *testing.T) {
 		}
 		r.disk.edit(func() { r.disk.taken = nil })
 		_, err = r.readSlices(summed)
-		want("slices after the retention", api.ReasonOf(err), api.Reason_REASON_NOT_FOUND)
+		want("slices of dealings that only other boxes owe", api.ReasonOf(err), 0)
+		time.Sleep(retention + time.Second)
+		_, err = r.readSlices(summed)
+		want("slices after the retention", api.ReasonOf(err), api.Reason_REASON_GONE)
 		_, err = r.ReadWork(r.t.Context(), new(api.ReadWorkRequest))
 		want("nothing", api.ReasonOf(err), api.Reason_REASON_MALFORMED)
 	})

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
@@ -27,10 +28,13 @@ func (h *Holder) prepareKeys(ctx context.Context) {
 	for {
 		select {
 		case job := <-h.polls.drawn:
-			reads.Go(func() error {
-				_, err := h.verifier.MemberKeys(ctx, job)
-				return err
-			})
+			// A box that is catching up reads of draws whose keys are long gone.
+			if now, err := h.cfg.Log.NowMs(ctx); err == nil && now < records.KeyedBy(job) {
+				reads.Go(func() error {
+					_, err := h.verifier.MemberKeys(ctx, job)
+					return err
+				})
+			}
 		case <-ctx.Done():
 			return
 		}
@@ -51,7 +55,9 @@ func (h *Holder) prepareCloses(ctx context.Context) {
 			return cmp.Or(cmp.Compare(a.ClosesMs(), b.ClosesMs()), cmp.Compare(a.Id, b.Id))
 		})
 		for _, job := range closing {
-			still[job.Id] = tried[job.Id] || ctx.Err() != nil || !h.polls.isOpen(job.Id) || h.verifier.PrepareClose(ctx, job) == nil
+			if still[job.Id] = true; !tried[job.Id] && now < job.EndsMs() && ctx.Err() == nil && h.polls.isOpen(job.Id) {
+				h.verifier.PrepareClose(ctx, job) // the first share tries again
+			}
 		}
 		tried = still
 	})

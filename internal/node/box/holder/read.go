@@ -47,8 +47,7 @@ func (h *Holder) ReadWork(ctx context.Context, request *api.ReadWorkRequest) (*a
 
 // Proof returns that of a share which the box has signed for, or the log has taken.
 func (h *Holder) Proof(ctx context.Context, job uint64, member uint32, hash []byte) ([]byte, error) {
-	data, err := h.cfg.Store.Get(ctx, intake.RowOfPiece(&api.Worked_Piece{Job: job, Member: member, Kind: api.Worked_KIND_SHARE, Hash: hash}))
-	return data, lack(err)
+	return h.sources.piece(ctx, intake.RowOfPiece(&api.Worked_Piece{Job: job, Member: member, Kind: api.Worked_KIND_SHARE, Hash: hash}))
 }
 
 // A finder reads one blob.
@@ -62,22 +61,19 @@ func (h *Holder) readBlobs(ctx context.Context, id uint64, hashes [][]byte) ([][
 	if err != nil {
 		return nil, err
 	}
-	return limit.InTurn(ctx, func() (blobs [][]byte, err error) {
-		room := maxBlobsBytes
-		for _, find := range finders {
-			blob, err := find(ctx)
-			if room -= len(blob); err != nil {
-				return nil, lack(err)
-			} else if room < 0 {
-				return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "only the first %d of these blobs fit a response", len(blobs))
-			}
-			if err := limit.Reserve(ctx, len(blob)); err != nil {
-				return nil, err
-			}
-			blobs = append(blobs, blob)
+	blobs, room := make([][]byte, len(finders)), maxBlobsBytes
+	for i, find := range finders {
+		if blobs[i], err = find(ctx); err != nil {
+			return nil, err
 		}
-		return blobs, nil
-	})
+		if room -= len(blobs[i]); room < 0 {
+			return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "only the first %d of these blobs fit a response", i)
+		}
+		if err := limit.Reserve(ctx, len(blobs[i])); err != nil {
+			return nil, err
+		}
+	}
+	return blobs, nil
 }
 
 // awaitBlobs looks all of them up before any is read. The caller may have seen a leaf a moment before this box.
@@ -133,7 +129,9 @@ func (h *Holder) findBlobs(id uint64, open *api.Job, hashes [][]byte) (_ []finde
 		if at < 0 {
 			return nil, nil
 		}
-		finders[i] = func(ctx context.Context) ([]byte, error) { return h.cfg.Store.Get(ctx, rows[at]) }
+		finders[i] = func(ctx context.Context) ([]byte, error) {
+			return limit.InTurn(ctx, func() ([]byte, error) { return h.sources.piece(ctx, rows[at]) })
+		}
 	}
 	return finders, nil
 }
@@ -143,15 +141,42 @@ func (h *Holder) readSlices(ctx context.Context, request *api.GetSlicesRequest) 
 	if err != nil {
 		return nil, err
 	}
-	untaken := func(dealing *api.Dealing) bool { return !h.cfg.Store.Taken(rowOfDealing(job, dealing)) }
-	if job.Stage.Final() && slices.ContainsFunc(job.Dealings, untaken) {
-		return nil, api.Refuse(api.Reason_REASON_NOT_FOUND, "this box does not keep the dealings of poll %d; the replicas may", job.Id)
+	if job.Stage.Final() {
+		if err := h.chargeForEnded(ctx, job); err != nil {
+			return nil, err
+		}
 	}
 	response, err := h.verifier.AnswerSlices(ctx, job, request, payForDealings)
 	if err != nil {
 		return nil, err
 	}
 	return response, limit.Reserve(ctx, proto.Size(response))
+}
+
+// chargeForEnded is for dealings that the box no longer has, since it did not sign for them. It fetches those from the others,
+// so that Q can agree on the sums while one is down. It leaves to the replicas what they keep themselves.
+func (h *Holder) chargeForEnded(ctx context.Context, job *api.Job) error {
+	for _, dealing := range job.Dealings {
+		row := rowOfDealing(job, dealing)
+		if h.cfg.Store.Taken(row) {
+			continue
+		}
+		if !h.sources.onlyAtBoxes(job, row) {
+			return api.Refuse(api.Reason_REASON_NOT_FOUND, "this box does not keep the dealings of poll %d; the replicas may", job.Id)
+		}
+		now, err := h.cfg.Log.NowMs(ctx)
+		if err != nil {
+			return err
+		} else if now > job.Final.GetTimeMs()+h.cfg.RetentionMs {
+			return api.Refuse(api.Reason_REASON_GONE, "the dealings of poll %d have outlived their retention", job.Id)
+		}
+		params, err := h.verifier.Params(ctx, job)
+		if err != nil {
+			return err
+		}
+		limit.Work(ctx, params.MaxDealingSize())
+	}
+	return nil
 }
 
 // payForDealings is a [verify.Payer].

@@ -57,7 +57,7 @@ type member struct {
 	public *bfv.OperatorKey
 }
 
-const ownShard = 1
+const ownShard, retention = 1, time.Hour
 
 // run plays a test on simulated time.
 func run(t *testing.T, profile bfv.Profile, test func(*rig)) {
@@ -81,7 +81,7 @@ func newRig(t testing.TB, profile bfv.Profile, members int) *rig {
 	ledger.LedgerServiceClient = r.replicas
 	r.start(Config{
 		Network: network, Scope: intake.FirstEra(network.ID), Shard: ownShard, Keeper: 2, Identity: newKey(), Store: r.disk, Log: r.log, Ledger: ledger,
-		Processors: sched.NewSparing(1), ScratchDir: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
+		RetentionMs: retention.Milliseconds(), Processors: sched.NewSparing(1), ScratchDir: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
 	})
 	return r
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/cache"
@@ -67,21 +68,31 @@ func (s *sources) total(ctx context.Context, job *api.Job) ([]byte, error) {
 	})
 }
 
-// dealing returns one of a keyed poll's. The replicas have those that no leaf names, and those of a locked poll.
+// dealing returns one of a keyed poll's.
 func (s *sources) dealing(ctx context.Context, job *api.Job, dealing *api.Dealing) ([]byte, error) {
 	row := rowOfDealing(job, dealing)
 	if data, err := s.cfg.Store.Read(row); err == nil {
 		return data, nil
 	}
-	if s.cfg.Store.Taken(row) && !job.Spec().Locked() {
-		data, err := s.cfg.Store.Get(ctx, row)
-		return data, lack(err)
+	if s.onlyAtBoxes(job, row) {
+		return s.piece(ctx, row)
 	}
 	fetched, err := s.blobs.fetch(ctx, [][]byte{dealing.Hash})
 	if err != nil {
 		return nil, err
 	}
 	return fetched[0], nil
+}
+
+// piece returns one from this box or another.
+func (s *sources) piece(ctx context.Context, row *api.Row) ([]byte, error) {
+	data, err := s.cfg.Store.Get(ctx, row)
+	return data, lack(err)
+}
+
+// onlyAtBoxes is false for a locked poll's dealing, and for one that was taken before edition 5. The replicas have those.
+func (s *sources) onlyAtBoxes(job *api.Job, dealing *api.Row) bool {
+	return !job.Spec().Locked() && (job.Edition >= genesis.FifthEdition || s.cfg.Store.Taken(dealing))
 }
 
 func rowOfDealing(job *api.Job, dealing *api.Dealing) *api.Row {
