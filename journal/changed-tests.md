@@ -903,3 +903,8 @@ None of these changes has had a second reader.
 - `TestABackendInJavaScript` gives consent to its unequal weights, and first checks that they are refused without. Its two checks of newcomers needed a poll with no consent, and the rolls' tests have those.
 - `TestConsole` once saved no file. It clicked the link of the tab that was already shown, and then a button of the old page while the new one was being drawn. We infer that the redrawing took the click; that was not reproduced.
   It now waits for the new page's button. Its assertions and limits are unchanged.
+
+## Two motions that a page heard of one by one
+
+`TestAMeetingOnOddDevices` failed once in three crowded runs. It opened two motions and then a link, and awaited the list. The page's gateway had yet to read the second key, so the page rightly went to each motion as it opened.
+That test, and one in hall_test.go that began alike, now wait until the gateway lists both. No assertion or limit has changed.

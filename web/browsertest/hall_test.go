@@ -48,8 +48,7 @@ func TestMovingBetweenARollsPolls(t *testing.T) {
 
 	t.Run("a link that is refused a change is offered no other poll", func(t *testing.T) {
 		m := n.convene(t, 4)
-		m.move(library.Poll{Title: "Adjourn"})
-		m.move(library.Poll{Title: "Buy the boathouse", Changes: 2})
+		m.moveTogether(library.Poll{Title: "Adjourn"}, library.Poll{Title: "Buy the boathouse", Changes: 2})
 		page := b.incognito(t, "").open(t, phone, n.gateway+m.pathOf(0))
 		page.await(".agenda li:first-child", "Buy the boathouse")
 		page.click(".agenda li:first-child a")

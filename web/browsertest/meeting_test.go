@@ -2,8 +2,10 @@ package browsertest
 
 import (
 	"fmt"
+	"net/http"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,7 +13,9 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
+	"github.com/quorumglass/quorumglass/api"
 	library "github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
 // A meeting is a standing roll, which its chair keeps with the Go client.
@@ -47,6 +51,22 @@ func (m *meeting) move(poll library.Poll) uint64 {
 	number, err := m.roll.Create(m.t.Context(), poll)
 	must(m.t, err)
 	return number
+}
+
+// moveTogether returns once the pages' gateway lists the motions as open. A page that learns of them one by one opens the last, and not the list.
+func (m *meeting) moveTogether(polls ...library.Poll) {
+	for _, poll := range polls {
+		m.move(poll)
+	}
+	gateway, err := client.NewGateway(m.gateway, http.DefaultClient)
+	must(m.t, err)
+	if !eventually(func() bool {
+		list, _ := gateway.Ballots.GetAgenda(m.t.Context(), &api.GetAgendaRequest{Roll: m.id})
+		open := slices.DeleteFunc(list.GetItems(), func(item *api.GetAgendaResponse_Item) bool { return item.Stage != api.Stage_STAGE_VOTING })
+		return len(open) == len(polls)
+	}) {
+		m.t.Fatal("the gateway does not list the motions as open")
+	}
 }
 
 // pathOf returns a member's link without its site.

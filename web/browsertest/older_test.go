@@ -46,8 +46,7 @@ func TestAMeetingOnOddDevices(t *testing.T) {
 
 	t.Run("with no storage, a member votes in each of two polls", func(t *testing.T) {
 		m := n.convene(t, 4)
-		m.move(library.Poll{Title: "Paint it red"})
-		m.move(library.Poll{Title: "Adjourn"})
+		m.moveTogether(library.Poll{Title: "Paint it red"}, library.Poll{Title: "Adjourn"})
 		page := openWith(t, `for (const name of ["localStorage", "sessionStorage"]) Object.defineProperty(window, name, { value: null })`, n.gateway+m.pathOf(0))
 		page.await(".agenda li:nth-child(2) .button", "Vote")
 		page.await(".agenda li:nth-child(1) .button", "Vote")
