@@ -2467,7 +2467,7 @@ type GetBlobsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 32, and no more than fit one 8 MiB response.
 	Hashes [][]byte `protobuf:"bytes,1,rep,name=hashes,proto3" json:"hashes,omitempty"`
-	// Not yet read. The job that they are of, if any, by which a gateway can go straight to its boxes.
+	// The job that they are of, if any, by which a gateway can go straight to its boxes.
 	Job           uint64 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

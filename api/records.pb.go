@@ -375,7 +375,7 @@ func (x Worked_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Worked_Kind.Descriptor instead.
 func (Worked_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{38, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{37, 0}
 }
 
 // Job is all that the ledger knows of one poll, bulky data aside. Its
@@ -1581,52 +1581,6 @@ func (x *Question) GetBase() *Question_Base {
 	return nil
 }
 
-// Details has what a job's record has no room for.
-type Details struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// In rising order of question and option.
-	Options       []*Details_Option `protobuf:"bytes,1,rep,name=options,proto3" json:"options,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Details) Reset() {
-	*x = Details{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Details) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Details) ProtoMessage() {}
-
-func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Details.ProtoReflect.Descriptor instead.
-func (*Details) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *Details) GetOptions() []*Details_Option {
-	if x != nil {
-		return x.Options
-	}
-	return nil
-}
-
 type Requested struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	TimeMs    int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
@@ -1648,7 +1602,7 @@ type Requested struct {
 
 func (x *Requested) Reset() {
 	*x = Requested{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[8]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1614,7 @@ func (x *Requested) String() string {
 func (*Requested) ProtoMessage() {}
 
 func (x *Requested) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[8]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1627,7 @@ func (x *Requested) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requested.ProtoReflect.Descriptor instead.
 func (*Requested) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Requested) GetTimeMs() int64 {
@@ -1735,7 +1689,7 @@ type Registry struct {
 
 func (x *Registry) Reset() {
 	*x = Registry{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[9]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1701,7 @@ func (x *Registry) String() string {
 func (*Registry) ProtoMessage() {}
 
 func (x *Registry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[9]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1714,7 @@ func (x *Registry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registry.ProtoReflect.Descriptor instead.
 func (*Registry) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Registry) GetEntries() []*Registry_Entry {
@@ -1782,7 +1736,7 @@ type Drawn struct {
 
 func (x *Drawn) Reset() {
 	*x = Drawn{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[10]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1748,7 @@ func (x *Drawn) String() string {
 func (*Drawn) ProtoMessage() {}
 
 func (x *Drawn) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[10]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1761,7 @@ func (x *Drawn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drawn.ProtoReflect.Descriptor instead.
 func (*Drawn) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Drawn) GetTimeMs() int64 {
@@ -1848,7 +1802,7 @@ type Beacon struct {
 
 func (x *Beacon) Reset() {
 	*x = Beacon{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[11]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1814,7 @@ func (x *Beacon) String() string {
 func (*Beacon) ProtoMessage() {}
 
 func (x *Beacon) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[11]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1827,7 @@ func (x *Beacon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beacon.ProtoReflect.Descriptor instead.
 func (*Beacon) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Beacon) GetSignature() []byte {
@@ -1893,7 +1847,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +1859,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +1872,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Member) GetOperator() []byte {
@@ -1949,7 +1903,7 @@ type EpochKey struct {
 
 func (x *EpochKey) Reset() {
 	*x = EpochKey{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +1915,7 @@ func (x *EpochKey) String() string {
 func (*EpochKey) ProtoMessage() {}
 
 func (x *EpochKey) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +1928,7 @@ func (x *EpochKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochKey.ProtoReflect.Descriptor instead.
 func (*EpochKey) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EpochKey) GetEpoch() uint64 {
@@ -2019,7 +1973,7 @@ type Dealing struct {
 
 func (x *Dealing) Reset() {
 	*x = Dealing{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +1985,7 @@ func (x *Dealing) String() string {
 func (*Dealing) ProtoMessage() {}
 
 func (x *Dealing) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +1998,7 @@ func (x *Dealing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dealing.ProtoReflect.Descriptor instead.
 func (*Dealing) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Dealing) GetMember() uint32 {
@@ -2086,7 +2040,7 @@ type Keyed struct {
 
 func (x *Keyed) Reset() {
 	*x = Keyed{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2052,7 @@ func (x *Keyed) String() string {
 func (*Keyed) ProtoMessage() {}
 
 func (x *Keyed) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2065,7 @@ func (x *Keyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keyed.ProtoReflect.Descriptor instead.
 func (*Keyed) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Keyed) GetTimeMs() int64 {
@@ -2155,7 +2109,7 @@ type Turnout struct {
 
 func (x *Turnout) Reset() {
 	*x = Turnout{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[16]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2121,7 @@ func (x *Turnout) String() string {
 func (*Turnout) ProtoMessage() {}
 
 func (x *Turnout) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[16]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2134,7 @@ func (x *Turnout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turnout.ProtoReflect.Descriptor instead.
 func (*Turnout) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Turnout) GetBallots() uint32 {
@@ -2254,7 +2208,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[17]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2220,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[17]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2233,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Certificate) GetEntries() []*Certificate_Entry {
@@ -2328,7 +2282,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[18]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2294,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[18]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2307,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Batch) GetTimeMs() int64 {
@@ -2405,7 +2359,7 @@ type Revoked struct {
 
 func (x *Revoked) Reset() {
 	*x = Revoked{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[19]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2371,7 @@ func (x *Revoked) String() string {
 func (*Revoked) ProtoMessage() {}
 
 func (x *Revoked) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[19]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2384,7 @@ func (x *Revoked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoked.ProtoReflect.Descriptor instead.
 func (*Revoked) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{19}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Revoked) GetTimeMs() int64 {
@@ -2467,7 +2421,7 @@ type Enlarged struct {
 
 func (x *Enlarged) Reset() {
 	*x = Enlarged{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[20]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2479,7 +2433,7 @@ func (x *Enlarged) String() string {
 func (*Enlarged) ProtoMessage() {}
 
 func (x *Enlarged) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[20]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2492,7 +2446,7 @@ func (x *Enlarged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enlarged.ProtoReflect.Descriptor instead.
 func (*Enlarged) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{20}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Enlarged) GetTimeMs() int64 {
@@ -2536,7 +2490,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[21]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2548,7 +2502,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[21]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2561,7 +2515,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{21}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Release) GetTurnedAway() uint32 {
@@ -2614,7 +2568,7 @@ type Lapse struct {
 
 func (x *Lapse) Reset() {
 	*x = Lapse{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[22]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2580,7 @@ func (x *Lapse) String() string {
 func (*Lapse) ProtoMessage() {}
 
 func (x *Lapse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[22]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2593,7 @@ func (x *Lapse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lapse.ProtoReflect.Descriptor instead.
 func (*Lapse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{22}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Lapse) GetReplica() uint32 {
@@ -2685,7 +2639,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[23]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2697,7 +2651,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[23]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2710,7 +2664,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{23}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Hold) GetRelease() *Release {
@@ -2745,7 +2699,7 @@ type Carried struct {
 
 func (x *Carried) Reset() {
 	*x = Carried{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[24]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2757,7 +2711,7 @@ func (x *Carried) String() string {
 func (*Carried) ProtoMessage() {}
 
 func (x *Carried) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[24]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2770,7 +2724,7 @@ func (x *Carried) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Carried.ProtoReflect.Descriptor instead.
 func (*Carried) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{24}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Carried) GetTimeMs() int64 {
@@ -2793,7 +2747,7 @@ type Moved struct {
 
 func (x *Moved) Reset() {
 	*x = Moved{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[25]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2805,7 +2759,7 @@ func (x *Moved) String() string {
 func (*Moved) ProtoMessage() {}
 
 func (x *Moved) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[25]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2818,7 +2772,7 @@ func (x *Moved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moved.ProtoReflect.Descriptor instead.
 func (*Moved) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{25}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Moved) GetTimeMs() int64 {
@@ -2880,7 +2834,7 @@ type Sealed struct {
 
 func (x *Sealed) Reset() {
 	*x = Sealed{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[26]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2892,7 +2846,7 @@ func (x *Sealed) String() string {
 func (*Sealed) ProtoMessage() {}
 
 func (x *Sealed) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[26]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2905,7 +2859,7 @@ func (x *Sealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sealed.ProtoReflect.Descriptor instead.
 func (*Sealed) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{26}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Sealed) GetTimeMs() int64 {
@@ -3020,7 +2974,7 @@ type LeftInLine struct {
 
 func (x *LeftInLine) Reset() {
 	*x = LeftInLine{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[27]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3032,7 +2986,7 @@ func (x *LeftInLine) String() string {
 func (*LeftInLine) ProtoMessage() {}
 
 func (x *LeftInLine) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[27]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3045,7 +2999,7 @@ func (x *LeftInLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeftInLine.ProtoReflect.Descriptor instead.
 func (*LeftInLine) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{27}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LeftInLine) GetTimeMs() int64 {
@@ -3090,7 +3044,7 @@ type Closed struct {
 
 func (x *Closed) Reset() {
 	*x = Closed{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[28]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3102,7 +3056,7 @@ func (x *Closed) String() string {
 func (*Closed) ProtoMessage() {}
 
 func (x *Closed) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[28]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3115,7 +3069,7 @@ func (x *Closed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closed.ProtoReflect.Descriptor instead.
 func (*Closed) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{28}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Closed) GetTimeMs() int64 {
@@ -3179,7 +3133,7 @@ type Anchor struct {
 
 func (x *Anchor) Reset() {
 	*x = Anchor{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[29]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3191,7 +3145,7 @@ func (x *Anchor) String() string {
 func (*Anchor) ProtoMessage() {}
 
 func (x *Anchor) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[29]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3204,7 +3158,7 @@ func (x *Anchor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Anchor.ProtoReflect.Descriptor instead.
 func (*Anchor) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{29}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Anchor) GetMember() uint32 {
@@ -3232,7 +3186,7 @@ type Lost struct {
 
 func (x *Lost) Reset() {
 	*x = Lost{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[30]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3244,7 +3198,7 @@ func (x *Lost) String() string {
 func (*Lost) ProtoMessage() {}
 
 func (x *Lost) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[30]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3257,7 +3211,7 @@ func (x *Lost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lost.ProtoReflect.Descriptor instead.
 func (*Lost) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{30}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Lost) GetTimeMs() int64 {
@@ -3292,7 +3246,7 @@ type Freed struct {
 
 func (x *Freed) Reset() {
 	*x = Freed{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[31]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3304,7 +3258,7 @@ func (x *Freed) String() string {
 func (*Freed) ProtoMessage() {}
 
 func (x *Freed) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[31]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3317,7 +3271,7 @@ func (x *Freed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freed.ProtoReflect.Descriptor instead.
 func (*Freed) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{31}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Freed) GetTimeMs() int64 {
@@ -3371,7 +3325,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[32]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3383,7 +3337,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[32]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3396,7 +3350,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{32}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Share) GetMember() uint32 {
@@ -3460,7 +3414,7 @@ type Final struct {
 
 func (x *Final) Reset() {
 	*x = Final{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[33]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3472,7 +3426,7 @@ func (x *Final) String() string {
 func (*Final) ProtoMessage() {}
 
 func (x *Final) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[33]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3485,7 +3439,7 @@ func (x *Final) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Final.ProtoReflect.Descriptor instead.
 func (*Final) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{33}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Final) GetTimeMs() int64 {
@@ -3570,7 +3524,7 @@ type Unlocked struct {
 
 func (x *Unlocked) Reset() {
 	*x = Unlocked{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[34]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3582,7 +3536,7 @@ func (x *Unlocked) String() string {
 func (*Unlocked) ProtoMessage() {}
 
 func (x *Unlocked) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[34]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3595,7 +3549,7 @@ func (x *Unlocked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlocked.ProtoReflect.Descriptor instead.
 func (*Unlocked) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{34}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Unlocked) GetTimeMs() int64 {
@@ -3623,7 +3577,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[35]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3635,7 +3589,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[35]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3648,7 +3602,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{35}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Payment) GetPayouts() []*Payment_Payout {
@@ -3720,7 +3674,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[36]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3732,7 +3686,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[36]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3745,7 +3699,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{36}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Event) GetJob() uint64 {
@@ -4281,7 +4235,7 @@ type Crowded struct {
 
 func (x *Crowded) Reset() {
 	*x = Crowded{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4293,7 +4247,7 @@ func (x *Crowded) String() string {
 func (*Crowded) ProtoMessage() {}
 
 func (x *Crowded) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4306,7 +4260,7 @@ func (x *Crowded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Crowded.ProtoReflect.Descriptor instead.
 func (*Crowded) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{37}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Crowded) GetShard() uint32 {
@@ -4345,7 +4299,7 @@ type Worked struct {
 
 func (x *Worked) Reset() {
 	*x = Worked{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4357,7 +4311,7 @@ func (x *Worked) String() string {
 func (*Worked) ProtoMessage() {}
 
 func (x *Worked) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4370,7 +4324,7 @@ func (x *Worked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worked.ProtoReflect.Descriptor instead.
 func (*Worked) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{38}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Worked) GetTimeMs() int64 {
@@ -4414,7 +4368,7 @@ type Charge struct {
 
 func (x *Charge) Reset() {
 	*x = Charge{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[39]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4426,7 +4380,7 @@ func (x *Charge) String() string {
 func (*Charge) ProtoMessage() {}
 
 func (x *Charge) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[39]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4439,7 +4393,7 @@ func (x *Charge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charge.ProtoReflect.Descriptor instead.
 func (*Charge) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{39}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Charge) GetAccount() []byte {
@@ -4477,7 +4431,7 @@ type Amendment struct {
 
 func (x *Amendment) Reset() {
 	*x = Amendment{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[40]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4489,7 +4443,7 @@ func (x *Amendment) String() string {
 func (*Amendment) ProtoMessage() {}
 
 func (x *Amendment) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[40]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4502,7 +4456,7 @@ func (x *Amendment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amendment.ProtoReflect.Descriptor instead.
 func (*Amendment) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{40}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Amendment) GetNumber() uint64 {
@@ -4537,7 +4491,7 @@ type Edition struct {
 
 func (x *Edition) Reset() {
 	*x = Edition{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[41]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4549,7 +4503,7 @@ func (x *Edition) String() string {
 func (*Edition) ProtoMessage() {}
 
 func (x *Edition) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[41]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4562,7 +4516,7 @@ func (x *Edition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edition.ProtoReflect.Descriptor instead.
 func (*Edition) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{41}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Edition) GetTimeMs() int64 {
@@ -4591,7 +4545,7 @@ type SetAside struct {
 
 func (x *SetAside) Reset() {
 	*x = SetAside{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[42]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4603,7 +4557,7 @@ func (x *SetAside) String() string {
 func (*SetAside) ProtoMessage() {}
 
 func (x *SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[42]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4616,7 +4570,7 @@ func (x *SetAside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAside.ProtoReflect.Descriptor instead.
 func (*SetAside) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{42}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SetAside) GetOperator() []byte {
@@ -4650,7 +4604,7 @@ type Signed struct {
 
 func (x *Signed) Reset() {
 	*x = Signed{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[43]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4662,7 +4616,7 @@ func (x *Signed) String() string {
 func (*Signed) ProtoMessage() {}
 
 func (x *Signed) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[43]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4675,7 +4629,7 @@ func (x *Signed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signed.ProtoReflect.Descriptor instead.
 func (*Signed) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{43}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Signed) GetNonce() []byte {
@@ -4734,7 +4688,7 @@ type Transferred struct {
 
 func (x *Transferred) Reset() {
 	*x = Transferred{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[44]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4746,7 +4700,7 @@ func (x *Transferred) String() string {
 func (*Transferred) ProtoMessage() {}
 
 func (x *Transferred) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[44]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4759,7 +4713,7 @@ func (x *Transferred) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transferred.ProtoReflect.Descriptor instead.
 func (*Transferred) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{44}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Transferred) GetFrom() []byte {
@@ -4836,7 +4790,7 @@ type Operator struct {
 
 func (x *Operator) Reset() {
 	*x = Operator{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[45]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4848,7 +4802,7 @@ func (x *Operator) String() string {
 func (*Operator) ProtoMessage() {}
 
 func (x *Operator) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[45]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4861,7 +4815,7 @@ func (x *Operator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operator.ProtoReflect.Descriptor instead.
 func (*Operator) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{45}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Operator) GetIdentity() []byte {
@@ -5040,7 +4994,7 @@ type Keeper struct {
 
 func (x *Keeper) Reset() {
 	*x = Keeper{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[46]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5052,7 +5006,7 @@ func (x *Keeper) String() string {
 func (*Keeper) ProtoMessage() {}
 
 func (x *Keeper) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[46]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5065,7 +5019,7 @@ func (x *Keeper) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keeper.ProtoReflect.Descriptor instead.
 func (*Keeper) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{46}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Keeper) GetSeat() uint32 {
@@ -5108,7 +5062,7 @@ type Custody struct {
 
 func (x *Custody) Reset() {
 	*x = Custody{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[47]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5120,7 +5074,7 @@ func (x *Custody) String() string {
 func (*Custody) ProtoMessage() {}
 
 func (x *Custody) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[47]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5133,7 +5087,7 @@ func (x *Custody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Custody.ProtoReflect.Descriptor instead.
 func (*Custody) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{47}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Custody) GetJob() uint64 {
@@ -5168,7 +5122,7 @@ type Relieved struct {
 
 func (x *Relieved) Reset() {
 	*x = Relieved{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[48]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5180,7 +5134,7 @@ func (x *Relieved) String() string {
 func (*Relieved) ProtoMessage() {}
 
 func (x *Relieved) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[48]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5193,7 +5147,7 @@ func (x *Relieved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relieved.ProtoReflect.Descriptor instead.
 func (*Relieved) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{48}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Relieved) GetOperator() []byte {
@@ -5221,7 +5175,7 @@ type LogHead struct {
 
 func (x *LogHead) Reset() {
 	*x = LogHead{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[49]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5233,7 +5187,7 @@ func (x *LogHead) String() string {
 func (*LogHead) ProtoMessage() {}
 
 func (x *LogHead) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[49]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5246,7 +5200,7 @@ func (x *LogHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHead.ProtoReflect.Descriptor instead.
 func (*LogHead) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{49}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LogHead) GetSize() uint64 {
@@ -5275,7 +5229,7 @@ type LogProof struct {
 
 func (x *LogProof) Reset() {
 	*x = LogProof{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[50]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5287,7 +5241,7 @@ func (x *LogProof) String() string {
 func (*LogProof) ProtoMessage() {}
 
 func (x *LogProof) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[50]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5300,7 +5254,7 @@ func (x *LogProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProof.ProtoReflect.Descriptor instead.
 func (*LogProof) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{50}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LogProof) GetCheckpoint() string {
@@ -5338,7 +5292,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[51]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5350,7 +5304,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[51]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5363,7 +5317,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{51}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Receipt) GetJob() uint64 {
@@ -5426,7 +5380,7 @@ type Electorate_Limit struct {
 
 func (x *Electorate_Limit) Reset() {
 	*x = Electorate_Limit{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[52]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5438,7 +5392,7 @@ func (x *Electorate_Limit) String() string {
 func (*Electorate_Limit) ProtoMessage() {}
 
 func (x *Electorate_Limit) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[52]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5484,7 +5438,7 @@ type Question_Category struct {
 
 func (x *Question_Category) Reset() {
 	*x = Question_Category{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[53]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5496,7 +5450,7 @@ func (x *Question_Category) String() string {
 func (*Question_Category) ProtoMessage() {}
 
 func (x *Question_Category) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[53]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5558,7 +5512,7 @@ type Question_Majority struct {
 
 func (x *Question_Majority) Reset() {
 	*x = Question_Majority{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[54]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5570,7 +5524,7 @@ func (x *Question_Majority) String() string {
 func (*Question_Majority) ProtoMessage() {}
 
 func (x *Question_Majority) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[54]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5612,7 +5566,7 @@ type Question_Base struct {
 
 func (x *Question_Base) Reset() {
 	*x = Question_Base{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[55]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5624,7 +5578,7 @@ func (x *Question_Base) String() string {
 func (*Question_Base) ProtoMessage() {}
 
 func (x *Question_Base) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[55]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5654,74 +5608,6 @@ func (x *Question_Base) GetWeight() uint64 {
 	return 0
 }
 
-type Details_Option struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Question      uint32                 `protobuf:"varint,1,opt,name=question,proto3" json:"question,omitempty"`
-	Option        uint32                 `protobuf:"varint,2,opt,name=option,proto3" json:"option,omitempty"`
-	Description   string                 `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
-	Link          string                 `protobuf:"bytes,4,opt,name=link,proto3" json:"link,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Details_Option) Reset() {
-	*x = Details_Option{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[56]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Details_Option) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Details_Option) ProtoMessage() {}
-
-func (x *Details_Option) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[56]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Details_Option.ProtoReflect.Descriptor instead.
-func (*Details_Option) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{7, 0}
-}
-
-func (x *Details_Option) GetQuestion() uint32 {
-	if x != nil {
-		return x.Question
-	}
-	return 0
-}
-
-func (x *Details_Option) GetOption() uint32 {
-	if x != nil {
-		return x.Option
-	}
-	return 0
-}
-
-func (x *Details_Option) GetDescription() string {
-	if x != nil {
-		return x.Description
-	}
-	return ""
-}
-
-func (x *Details_Option) GetLink() string {
-	if x != nil {
-		return x.Link
-	}
-	return ""
-}
-
 type Registry_Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Operator      []byte                 `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
@@ -5733,7 +5619,7 @@ type Registry_Entry struct {
 
 func (x *Registry_Entry) Reset() {
 	*x = Registry_Entry{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[57]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5745,7 +5631,7 @@ func (x *Registry_Entry) String() string {
 func (*Registry_Entry) ProtoMessage() {}
 
 func (x *Registry_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[57]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5758,7 +5644,7 @@ func (x *Registry_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registry_Entry.ProtoReflect.Descriptor instead.
 func (*Registry_Entry) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{9, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *Registry_Entry) GetOperator() []byte {
@@ -5797,7 +5683,7 @@ type Certificate_Entry struct {
 
 func (x *Certificate_Entry) Reset() {
 	*x = Certificate_Entry{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[58]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5809,7 +5695,7 @@ func (x *Certificate_Entry) String() string {
 func (*Certificate_Entry) ProtoMessage() {}
 
 func (x *Certificate_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[58]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5822,7 +5708,7 @@ func (x *Certificate_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate_Entry.ProtoReflect.Descriptor instead.
 func (*Certificate_Entry) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{17, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *Certificate_Entry) GetSerial() uint32 {
@@ -5870,7 +5756,7 @@ type Certificate_Signature struct {
 
 func (x *Certificate_Signature) Reset() {
 	*x = Certificate_Signature{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[59]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5882,7 +5768,7 @@ func (x *Certificate_Signature) String() string {
 func (*Certificate_Signature) ProtoMessage() {}
 
 func (x *Certificate_Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[59]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5895,7 +5781,7 @@ func (x *Certificate_Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate_Signature.ProtoReflect.Descriptor instead.
 func (*Certificate_Signature) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{17, 1}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{16, 1}
 }
 
 func (x *Certificate_Signature) GetMember() uint32 {
@@ -5922,7 +5808,7 @@ type Freed_Anchored struct {
 
 func (x *Freed_Anchored) Reset() {
 	*x = Freed_Anchored{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[60]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5934,7 +5820,7 @@ func (x *Freed_Anchored) String() string {
 func (*Freed_Anchored) ProtoMessage() {}
 
 func (x *Freed_Anchored) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[60]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5947,7 +5833,7 @@ func (x *Freed_Anchored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freed_Anchored.ProtoReflect.Descriptor instead.
 func (*Freed_Anchored) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{31, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *Freed_Anchored) GetJob() uint64 {
@@ -5974,7 +5860,7 @@ type Payment_Payout struct {
 
 func (x *Payment_Payout) Reset() {
 	*x = Payment_Payout{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[61]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5986,7 +5872,7 @@ func (x *Payment_Payout) String() string {
 func (*Payment_Payout) ProtoMessage() {}
 
 func (x *Payment_Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[61]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5999,7 +5885,7 @@ func (x *Payment_Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment_Payout.ProtoReflect.Descriptor instead.
 func (*Payment_Payout) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{35, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{34, 0}
 }
 
 func (x *Payment_Payout) GetAccount() []byte {
@@ -6031,7 +5917,7 @@ type Worked_Piece struct {
 
 func (x *Worked_Piece) Reset() {
 	*x = Worked_Piece{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[62]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6043,7 +5929,7 @@ func (x *Worked_Piece) String() string {
 func (*Worked_Piece) ProtoMessage() {}
 
 func (x *Worked_Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[62]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6056,7 +5942,7 @@ func (x *Worked_Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worked_Piece.ProtoReflect.Descriptor instead.
 func (*Worked_Piece) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{38, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{37, 0}
 }
 
 func (x *Worked_Piece) GetJob() uint64 {
@@ -6105,7 +5991,7 @@ type Amendment_Signature struct {
 
 func (x *Amendment_Signature) Reset() {
 	*x = Amendment_Signature{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[63]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6117,7 +6003,7 @@ func (x *Amendment_Signature) String() string {
 func (*Amendment_Signature) ProtoMessage() {}
 
 func (x *Amendment_Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[63]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6130,7 +6016,7 @@ func (x *Amendment_Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amendment_Signature.ProtoReflect.Descriptor instead.
 func (*Amendment_Signature) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{40, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{39, 0}
 }
 
 func (x *Amendment_Signature) GetReplica() uint32 {
@@ -6160,7 +6046,7 @@ type LogProof_Leaf struct {
 
 func (x *LogProof_Leaf) Reset() {
 	*x = LogProof_Leaf{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[64]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6172,7 +6058,7 @@ func (x *LogProof_Leaf) String() string {
 func (*LogProof_Leaf) ProtoMessage() {}
 
 func (x *LogProof_Leaf) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[64]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6185,7 +6071,7 @@ func (x *LogProof_Leaf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProof_Leaf.ProtoReflect.Descriptor instead.
 func (*LogProof_Leaf) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{50, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{49, 0}
 }
 
 func (x *LogProof_Leaf) GetIndex() uint64 {
@@ -6385,14 +6271,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\vKIND_MOTION\x10\b\"+\n" +
 	"\x04Rule\x12\x14\n" +
 	"\x10RULE_UNSPECIFIED\x10\x00\x12\r\n" +
-	"\tRULE_MEEK\x10\x01\"\xb7\x01\n" +
-	"\aDetails\x128\n" +
-	"\aoptions\x18\x01 \x03(\v2\x1e.quorumglass.v1.Details.OptionR\aoptions\x1ar\n" +
-	"\x06Option\x12\x1a\n" +
-	"\bquestion\x18\x01 \x01(\rR\bquestion\x12\x16\n" +
-	"\x06option\x18\x02 \x01(\rR\x06option\x12 \n" +
-	"\vdescription\x18\x03 \x01(\tR\vdescription\x12\x12\n" +
-	"\x04link\x18\x04 \x01(\tR\x04link\"\xf7\x01\n" +
+	"\tRULE_MEEK\x10\x01\"\xf7\x01\n" +
 	"\tRequested\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1c\n" +
 	"\trequester\x18\x02 \x01(\fR\trequester\x12+\n" +
@@ -6765,7 +6644,7 @@ func file_quorumglass_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_quorumglass_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_quorumglass_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
+var file_quorumglass_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_quorumglass_v1_records_proto_goTypes = []any{
 	(Stage)(0),                    // 0: quorumglass.v1.Stage
 	(Failure)(0),                  // 1: quorumglass.v1.Failure
@@ -6780,175 +6659,172 @@ var file_quorumglass_v1_records_proto_goTypes = []any{
 	(*Electorate)(nil),            // 10: quorumglass.v1.Electorate
 	(*ElectorateSet)(nil),         // 11: quorumglass.v1.ElectorateSet
 	(*Question)(nil),              // 12: quorumglass.v1.Question
-	(*Details)(nil),               // 13: quorumglass.v1.Details
-	(*Requested)(nil),             // 14: quorumglass.v1.Requested
-	(*Registry)(nil),              // 15: quorumglass.v1.Registry
-	(*Drawn)(nil),                 // 16: quorumglass.v1.Drawn
-	(*Beacon)(nil),                // 17: quorumglass.v1.Beacon
-	(*Member)(nil),                // 18: quorumglass.v1.Member
-	(*EpochKey)(nil),              // 19: quorumglass.v1.EpochKey
-	(*Dealing)(nil),               // 20: quorumglass.v1.Dealing
-	(*Keyed)(nil),                 // 21: quorumglass.v1.Keyed
-	(*Turnout)(nil),               // 22: quorumglass.v1.Turnout
-	(*Certificate)(nil),           // 23: quorumglass.v1.Certificate
-	(*Batch)(nil),                 // 24: quorumglass.v1.Batch
-	(*Revoked)(nil),               // 25: quorumglass.v1.Revoked
-	(*Enlarged)(nil),              // 26: quorumglass.v1.Enlarged
-	(*Release)(nil),               // 27: quorumglass.v1.Release
-	(*Lapse)(nil),                 // 28: quorumglass.v1.Lapse
-	(*Hold)(nil),                  // 29: quorumglass.v1.Hold
-	(*Carried)(nil),               // 30: quorumglass.v1.Carried
-	(*Moved)(nil),                 // 31: quorumglass.v1.Moved
-	(*Sealed)(nil),                // 32: quorumglass.v1.Sealed
-	(*LeftInLine)(nil),            // 33: quorumglass.v1.LeftInLine
-	(*Closed)(nil),                // 34: quorumglass.v1.Closed
-	(*Anchor)(nil),                // 35: quorumglass.v1.Anchor
-	(*Lost)(nil),                  // 36: quorumglass.v1.Lost
-	(*Freed)(nil),                 // 37: quorumglass.v1.Freed
-	(*Share)(nil),                 // 38: quorumglass.v1.Share
-	(*Final)(nil),                 // 39: quorumglass.v1.Final
-	(*Unlocked)(nil),              // 40: quorumglass.v1.Unlocked
-	(*Payment)(nil),               // 41: quorumglass.v1.Payment
-	(*Event)(nil),                 // 42: quorumglass.v1.Event
-	(*Crowded)(nil),               // 43: quorumglass.v1.Crowded
-	(*Worked)(nil),                // 44: quorumglass.v1.Worked
-	(*Charge)(nil),                // 45: quorumglass.v1.Charge
-	(*Amendment)(nil),             // 46: quorumglass.v1.Amendment
-	(*Edition)(nil),               // 47: quorumglass.v1.Edition
-	(*SetAside)(nil),              // 48: quorumglass.v1.SetAside
-	(*Signed)(nil),                // 49: quorumglass.v1.Signed
-	(*Transferred)(nil),           // 50: quorumglass.v1.Transferred
-	(*Operator)(nil),              // 51: quorumglass.v1.Operator
-	(*Keeper)(nil),                // 52: quorumglass.v1.Keeper
-	(*Custody)(nil),               // 53: quorumglass.v1.Custody
-	(*Relieved)(nil),              // 54: quorumglass.v1.Relieved
-	(*LogHead)(nil),               // 55: quorumglass.v1.LogHead
-	(*LogProof)(nil),              // 56: quorumglass.v1.LogProof
-	(*Receipt)(nil),               // 57: quorumglass.v1.Receipt
-	(*Electorate_Limit)(nil),      // 58: quorumglass.v1.Electorate.Limit
-	(*Question_Category)(nil),     // 59: quorumglass.v1.Question.Category
-	(*Question_Majority)(nil),     // 60: quorumglass.v1.Question.Majority
-	(*Question_Base)(nil),         // 61: quorumglass.v1.Question.Base
-	(*Details_Option)(nil),        // 62: quorumglass.v1.Details.Option
-	(*Registry_Entry)(nil),        // 63: quorumglass.v1.Registry.Entry
-	(*Certificate_Entry)(nil),     // 64: quorumglass.v1.Certificate.Entry
-	(*Certificate_Signature)(nil), // 65: quorumglass.v1.Certificate.Signature
-	(*Freed_Anchored)(nil),        // 66: quorumglass.v1.Freed.Anchored
-	(*Payment_Payout)(nil),        // 67: quorumglass.v1.Payment.Payout
-	(*Worked_Piece)(nil),          // 68: quorumglass.v1.Worked.Piece
-	(*Amendment_Signature)(nil),   // 69: quorumglass.v1.Amendment.Signature
-	(*LogProof_Leaf)(nil),         // 70: quorumglass.v1.LogProof.Leaf
-	(*Breakdown)(nil),             // 71: quorumglass.v1.Breakdown
-	(*Trouble)(nil),               // 72: quorumglass.v1.Trouble
-	(*Bundled)(nil),               // 73: quorumglass.v1.Bundled
-	(*RollMade)(nil),              // 74: quorumglass.v1.RollMade
-	(*RollChanged)(nil),           // 75: quorumglass.v1.RollChanged
-	(*Era)(nil),                   // 76: quorumglass.v1.Era
-	(*Refused)(nil),               // 77: quorumglass.v1.Refused
-	(*RowProof)(nil),              // 78: quorumglass.v1.RowProof
+	(*Requested)(nil),             // 13: quorumglass.v1.Requested
+	(*Registry)(nil),              // 14: quorumglass.v1.Registry
+	(*Drawn)(nil),                 // 15: quorumglass.v1.Drawn
+	(*Beacon)(nil),                // 16: quorumglass.v1.Beacon
+	(*Member)(nil),                // 17: quorumglass.v1.Member
+	(*EpochKey)(nil),              // 18: quorumglass.v1.EpochKey
+	(*Dealing)(nil),               // 19: quorumglass.v1.Dealing
+	(*Keyed)(nil),                 // 20: quorumglass.v1.Keyed
+	(*Turnout)(nil),               // 21: quorumglass.v1.Turnout
+	(*Certificate)(nil),           // 22: quorumglass.v1.Certificate
+	(*Batch)(nil),                 // 23: quorumglass.v1.Batch
+	(*Revoked)(nil),               // 24: quorumglass.v1.Revoked
+	(*Enlarged)(nil),              // 25: quorumglass.v1.Enlarged
+	(*Release)(nil),               // 26: quorumglass.v1.Release
+	(*Lapse)(nil),                 // 27: quorumglass.v1.Lapse
+	(*Hold)(nil),                  // 28: quorumglass.v1.Hold
+	(*Carried)(nil),               // 29: quorumglass.v1.Carried
+	(*Moved)(nil),                 // 30: quorumglass.v1.Moved
+	(*Sealed)(nil),                // 31: quorumglass.v1.Sealed
+	(*LeftInLine)(nil),            // 32: quorumglass.v1.LeftInLine
+	(*Closed)(nil),                // 33: quorumglass.v1.Closed
+	(*Anchor)(nil),                // 34: quorumglass.v1.Anchor
+	(*Lost)(nil),                  // 35: quorumglass.v1.Lost
+	(*Freed)(nil),                 // 36: quorumglass.v1.Freed
+	(*Share)(nil),                 // 37: quorumglass.v1.Share
+	(*Final)(nil),                 // 38: quorumglass.v1.Final
+	(*Unlocked)(nil),              // 39: quorumglass.v1.Unlocked
+	(*Payment)(nil),               // 40: quorumglass.v1.Payment
+	(*Event)(nil),                 // 41: quorumglass.v1.Event
+	(*Crowded)(nil),               // 42: quorumglass.v1.Crowded
+	(*Worked)(nil),                // 43: quorumglass.v1.Worked
+	(*Charge)(nil),                // 44: quorumglass.v1.Charge
+	(*Amendment)(nil),             // 45: quorumglass.v1.Amendment
+	(*Edition)(nil),               // 46: quorumglass.v1.Edition
+	(*SetAside)(nil),              // 47: quorumglass.v1.SetAside
+	(*Signed)(nil),                // 48: quorumglass.v1.Signed
+	(*Transferred)(nil),           // 49: quorumglass.v1.Transferred
+	(*Operator)(nil),              // 50: quorumglass.v1.Operator
+	(*Keeper)(nil),                // 51: quorumglass.v1.Keeper
+	(*Custody)(nil),               // 52: quorumglass.v1.Custody
+	(*Relieved)(nil),              // 53: quorumglass.v1.Relieved
+	(*LogHead)(nil),               // 54: quorumglass.v1.LogHead
+	(*LogProof)(nil),              // 55: quorumglass.v1.LogProof
+	(*Receipt)(nil),               // 56: quorumglass.v1.Receipt
+	(*Electorate_Limit)(nil),      // 57: quorumglass.v1.Electorate.Limit
+	(*Question_Category)(nil),     // 58: quorumglass.v1.Question.Category
+	(*Question_Majority)(nil),     // 59: quorumglass.v1.Question.Majority
+	(*Question_Base)(nil),         // 60: quorumglass.v1.Question.Base
+	(*Registry_Entry)(nil),        // 61: quorumglass.v1.Registry.Entry
+	(*Certificate_Entry)(nil),     // 62: quorumglass.v1.Certificate.Entry
+	(*Certificate_Signature)(nil), // 63: quorumglass.v1.Certificate.Signature
+	(*Freed_Anchored)(nil),        // 64: quorumglass.v1.Freed.Anchored
+	(*Payment_Payout)(nil),        // 65: quorumglass.v1.Payment.Payout
+	(*Worked_Piece)(nil),          // 66: quorumglass.v1.Worked.Piece
+	(*Amendment_Signature)(nil),   // 67: quorumglass.v1.Amendment.Signature
+	(*LogProof_Leaf)(nil),         // 68: quorumglass.v1.LogProof.Leaf
+	(*Breakdown)(nil),             // 69: quorumglass.v1.Breakdown
+	(*Trouble)(nil),               // 70: quorumglass.v1.Trouble
+	(*Bundled)(nil),               // 71: quorumglass.v1.Bundled
+	(*RollMade)(nil),              // 72: quorumglass.v1.RollMade
+	(*RollChanged)(nil),           // 73: quorumglass.v1.RollChanged
+	(*Era)(nil),                   // 74: quorumglass.v1.Era
+	(*Refused)(nil),               // 75: quorumglass.v1.Refused
+	(*RowProof)(nil),              // 76: quorumglass.v1.RowProof
 }
 var file_quorumglass_v1_records_proto_depIdxs = []int32{
 	0,  // 0: quorumglass.v1.Job.stage:type_name -> quorumglass.v1.Stage
-	14, // 1: quorumglass.v1.Job.requested:type_name -> quorumglass.v1.Requested
-	16, // 2: quorumglass.v1.Job.drawn:type_name -> quorumglass.v1.Drawn
-	21, // 3: quorumglass.v1.Job.keyed:type_name -> quorumglass.v1.Keyed
-	34, // 4: quorumglass.v1.Job.closed:type_name -> quorumglass.v1.Closed
-	39, // 5: quorumglass.v1.Job.final:type_name -> quorumglass.v1.Final
-	41, // 6: quorumglass.v1.Job.payment:type_name -> quorumglass.v1.Payment
-	20, // 7: quorumglass.v1.Job.dealings:type_name -> quorumglass.v1.Dealing
-	38, // 8: quorumglass.v1.Job.shares:type_name -> quorumglass.v1.Share
-	22, // 9: quorumglass.v1.Job.turnout:type_name -> quorumglass.v1.Turnout
-	35, // 10: quorumglass.v1.Job.anchors:type_name -> quorumglass.v1.Anchor
-	32, // 11: quorumglass.v1.Job.sealed:type_name -> quorumglass.v1.Sealed
+	13, // 1: quorumglass.v1.Job.requested:type_name -> quorumglass.v1.Requested
+	15, // 2: quorumglass.v1.Job.drawn:type_name -> quorumglass.v1.Drawn
+	20, // 3: quorumglass.v1.Job.keyed:type_name -> quorumglass.v1.Keyed
+	33, // 4: quorumglass.v1.Job.closed:type_name -> quorumglass.v1.Closed
+	38, // 5: quorumglass.v1.Job.final:type_name -> quorumglass.v1.Final
+	40, // 6: quorumglass.v1.Job.payment:type_name -> quorumglass.v1.Payment
+	19, // 7: quorumglass.v1.Job.dealings:type_name -> quorumglass.v1.Dealing
+	37, // 8: quorumglass.v1.Job.shares:type_name -> quorumglass.v1.Share
+	21, // 9: quorumglass.v1.Job.turnout:type_name -> quorumglass.v1.Turnout
+	34, // 10: quorumglass.v1.Job.anchors:type_name -> quorumglass.v1.Anchor
+	31, // 11: quorumglass.v1.Job.sealed:type_name -> quorumglass.v1.Sealed
 	7,  // 12: quorumglass.v1.Job.roll:type_name -> quorumglass.v1.Roll
-	49, // 13: quorumglass.v1.Job.signed:type_name -> quorumglass.v1.Signed
-	29, // 14: quorumglass.v1.Job.holds:type_name -> quorumglass.v1.Hold
-	31, // 15: quorumglass.v1.Job.moves:type_name -> quorumglass.v1.Moved
-	40, // 16: quorumglass.v1.Job.unlocked:type_name -> quorumglass.v1.Unlocked
-	30, // 17: quorumglass.v1.Job.carried:type_name -> quorumglass.v1.Carried
+	48, // 13: quorumglass.v1.Job.signed:type_name -> quorumglass.v1.Signed
+	28, // 14: quorumglass.v1.Job.holds:type_name -> quorumglass.v1.Hold
+	30, // 15: quorumglass.v1.Job.moves:type_name -> quorumglass.v1.Moved
+	39, // 16: quorumglass.v1.Job.unlocked:type_name -> quorumglass.v1.Unlocked
+	29, // 17: quorumglass.v1.Job.carried:type_name -> quorumglass.v1.Carried
 	11, // 18: quorumglass.v1.Roll.electorate:type_name -> quorumglass.v1.ElectorateSet
 	12, // 19: quorumglass.v1.JobSpec.questions:type_name -> quorumglass.v1.Question
 	8,  // 20: quorumglass.v1.JobSpec.gateways:type_name -> quorumglass.v1.Gateway
-	71, // 21: quorumglass.v1.JobSpec.breakdowns:type_name -> quorumglass.v1.Breakdown
+	69, // 21: quorumglass.v1.JobSpec.breakdowns:type_name -> quorumglass.v1.Breakdown
 	10, // 22: quorumglass.v1.JobSpec.electorate:type_name -> quorumglass.v1.Electorate
-	58, // 23: quorumglass.v1.Electorate.limits:type_name -> quorumglass.v1.Electorate.Limit
+	57, // 23: quorumglass.v1.Electorate.limits:type_name -> quorumglass.v1.Electorate.Limit
 	2,  // 24: quorumglass.v1.Question.kind:type_name -> quorumglass.v1.Question.Kind
-	59, // 25: quorumglass.v1.Question.categories:type_name -> quorumglass.v1.Question.Category
-	60, // 26: quorumglass.v1.Question.majority:type_name -> quorumglass.v1.Question.Majority
+	58, // 25: quorumglass.v1.Question.categories:type_name -> quorumglass.v1.Question.Category
+	59, // 26: quorumglass.v1.Question.majority:type_name -> quorumglass.v1.Question.Majority
 	3,  // 27: quorumglass.v1.Question.rule:type_name -> quorumglass.v1.Question.Rule
-	61, // 28: quorumglass.v1.Question.base:type_name -> quorumglass.v1.Question.Base
-	62, // 29: quorumglass.v1.Details.options:type_name -> quorumglass.v1.Details.Option
-	9,  // 30: quorumglass.v1.Requested.spec:type_name -> quorumglass.v1.JobSpec
-	8,  // 31: quorumglass.v1.Requested.gateways:type_name -> quorumglass.v1.Gateway
-	63, // 32: quorumglass.v1.Registry.entries:type_name -> quorumglass.v1.Registry.Entry
-	17, // 33: quorumglass.v1.Drawn.beacon:type_name -> quorumglass.v1.Beacon
-	18, // 34: quorumglass.v1.Drawn.committee:type_name -> quorumglass.v1.Member
-	19, // 35: quorumglass.v1.Member.key:type_name -> quorumglass.v1.EpochKey
-	20, // 36: quorumglass.v1.Keyed.dealings:type_name -> quorumglass.v1.Dealing
-	64, // 37: quorumglass.v1.Certificate.entries:type_name -> quorumglass.v1.Certificate.Entry
-	65, // 38: quorumglass.v1.Certificate.signatures:type_name -> quorumglass.v1.Certificate.Signature
-	23, // 39: quorumglass.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
-	27, // 40: quorumglass.v1.Hold.release:type_name -> quorumglass.v1.Release
-	28, // 41: quorumglass.v1.Hold.lapses:type_name -> quorumglass.v1.Lapse
-	27, // 42: quorumglass.v1.Hold.report:type_name -> quorumglass.v1.Release
-	29, // 43: quorumglass.v1.Sealed.holds:type_name -> quorumglass.v1.Hold
-	22, // 44: quorumglass.v1.Sealed.turnout:type_name -> quorumglass.v1.Turnout
-	72, // 45: quorumglass.v1.Sealed.troubles:type_name -> quorumglass.v1.Trouble
-	22, // 46: quorumglass.v1.Closed.turnout:type_name -> quorumglass.v1.Turnout
-	66, // 47: quorumglass.v1.Freed.anchors:type_name -> quorumglass.v1.Freed.Anchored
-	1,  // 48: quorumglass.v1.Final.failure:type_name -> quorumglass.v1.Failure
-	38, // 49: quorumglass.v1.Final.shares:type_name -> quorumglass.v1.Share
-	22, // 50: quorumglass.v1.Final.turnout:type_name -> quorumglass.v1.Turnout
-	7,  // 51: quorumglass.v1.Final.roll:type_name -> quorumglass.v1.Roll
-	67, // 52: quorumglass.v1.Payment.payouts:type_name -> quorumglass.v1.Payment.Payout
-	14, // 53: quorumglass.v1.Event.requested:type_name -> quorumglass.v1.Requested
-	16, // 54: quorumglass.v1.Event.drawn:type_name -> quorumglass.v1.Drawn
-	21, // 55: quorumglass.v1.Event.keyed:type_name -> quorumglass.v1.Keyed
-	24, // 56: quorumglass.v1.Event.batch:type_name -> quorumglass.v1.Batch
-	34, // 57: quorumglass.v1.Event.closed:type_name -> quorumglass.v1.Closed
-	39, // 58: quorumglass.v1.Event.final:type_name -> quorumglass.v1.Final
-	41, // 59: quorumglass.v1.Event.payment:type_name -> quorumglass.v1.Payment
-	32, // 60: quorumglass.v1.Event.sealed:type_name -> quorumglass.v1.Sealed
-	25, // 61: quorumglass.v1.Event.revoked:type_name -> quorumglass.v1.Revoked
-	26, // 62: quorumglass.v1.Event.enlarged:type_name -> quorumglass.v1.Enlarged
-	33, // 63: quorumglass.v1.Event.left_in_line:type_name -> quorumglass.v1.LeftInLine
-	36, // 64: quorumglass.v1.Event.lost:type_name -> quorumglass.v1.Lost
-	31, // 65: quorumglass.v1.Event.moved:type_name -> quorumglass.v1.Moved
-	40, // 66: quorumglass.v1.Event.unlocked:type_name -> quorumglass.v1.Unlocked
-	30, // 67: quorumglass.v1.Event.carried:type_name -> quorumglass.v1.Carried
-	37, // 68: quorumglass.v1.Event.freed:type_name -> quorumglass.v1.Freed
-	50, // 69: quorumglass.v1.Event.transferred:type_name -> quorumglass.v1.Transferred
-	51, // 70: quorumglass.v1.Event.operator:type_name -> quorumglass.v1.Operator
-	53, // 71: quorumglass.v1.Event.custody:type_name -> quorumglass.v1.Custody
-	54, // 72: quorumglass.v1.Event.relieved:type_name -> quorumglass.v1.Relieved
-	46, // 73: quorumglass.v1.Event.amended:type_name -> quorumglass.v1.Amendment
-	47, // 74: quorumglass.v1.Event.edition:type_name -> quorumglass.v1.Edition
-	48, // 75: quorumglass.v1.Event.set_aside:type_name -> quorumglass.v1.SetAside
-	73, // 76: quorumglass.v1.Event.bundled:type_name -> quorumglass.v1.Bundled
-	74, // 77: quorumglass.v1.Event.roll_made:type_name -> quorumglass.v1.RollMade
-	75, // 78: quorumglass.v1.Event.roll_changed:type_name -> quorumglass.v1.RollChanged
-	76, // 79: quorumglass.v1.Event.era:type_name -> quorumglass.v1.Era
-	77, // 80: quorumglass.v1.Event.refused:type_name -> quorumglass.v1.Refused
-	44, // 81: quorumglass.v1.Event.worked:type_name -> quorumglass.v1.Worked
-	43, // 82: quorumglass.v1.Event.crowded:type_name -> quorumglass.v1.Crowded
-	11, // 83: quorumglass.v1.Event.electorate_set:type_name -> quorumglass.v1.ElectorateSet
-	45, // 84: quorumglass.v1.Event.charge:type_name -> quorumglass.v1.Charge
-	49, // 85: quorumglass.v1.Event.signed:type_name -> quorumglass.v1.Signed
-	68, // 86: quorumglass.v1.Worked.pieces:type_name -> quorumglass.v1.Worked.Piece
-	69, // 87: quorumglass.v1.Amendment.signatures:type_name -> quorumglass.v1.Amendment.Signature
-	19, // 88: quorumglass.v1.Operator.key:type_name -> quorumglass.v1.EpochKey
-	49, // 89: quorumglass.v1.Operator.key_signed:type_name -> quorumglass.v1.Signed
-	70, // 90: quorumglass.v1.LogProof.leaves:type_name -> quorumglass.v1.LogProof.Leaf
-	56, // 91: quorumglass.v1.Receipt.proof:type_name -> quorumglass.v1.LogProof
-	78, // 92: quorumglass.v1.Receipt.row:type_name -> quorumglass.v1.RowProof
-	56, // 93: quorumglass.v1.Receipt.eras:type_name -> quorumglass.v1.LogProof
-	4,  // 94: quorumglass.v1.Question.Base.of:type_name -> quorumglass.v1.Question.Base.Of
-	5,  // 95: quorumglass.v1.Worked.Piece.kind:type_name -> quorumglass.v1.Worked.Kind
-	96, // [96:96] is the sub-list for method output_type
-	96, // [96:96] is the sub-list for method input_type
-	96, // [96:96] is the sub-list for extension type_name
-	96, // [96:96] is the sub-list for extension extendee
-	0,  // [0:96] is the sub-list for field type_name
+	60, // 28: quorumglass.v1.Question.base:type_name -> quorumglass.v1.Question.Base
+	9,  // 29: quorumglass.v1.Requested.spec:type_name -> quorumglass.v1.JobSpec
+	8,  // 30: quorumglass.v1.Requested.gateways:type_name -> quorumglass.v1.Gateway
+	61, // 31: quorumglass.v1.Registry.entries:type_name -> quorumglass.v1.Registry.Entry
+	16, // 32: quorumglass.v1.Drawn.beacon:type_name -> quorumglass.v1.Beacon
+	17, // 33: quorumglass.v1.Drawn.committee:type_name -> quorumglass.v1.Member
+	18, // 34: quorumglass.v1.Member.key:type_name -> quorumglass.v1.EpochKey
+	19, // 35: quorumglass.v1.Keyed.dealings:type_name -> quorumglass.v1.Dealing
+	62, // 36: quorumglass.v1.Certificate.entries:type_name -> quorumglass.v1.Certificate.Entry
+	63, // 37: quorumglass.v1.Certificate.signatures:type_name -> quorumglass.v1.Certificate.Signature
+	22, // 38: quorumglass.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
+	26, // 39: quorumglass.v1.Hold.release:type_name -> quorumglass.v1.Release
+	27, // 40: quorumglass.v1.Hold.lapses:type_name -> quorumglass.v1.Lapse
+	26, // 41: quorumglass.v1.Hold.report:type_name -> quorumglass.v1.Release
+	28, // 42: quorumglass.v1.Sealed.holds:type_name -> quorumglass.v1.Hold
+	21, // 43: quorumglass.v1.Sealed.turnout:type_name -> quorumglass.v1.Turnout
+	70, // 44: quorumglass.v1.Sealed.troubles:type_name -> quorumglass.v1.Trouble
+	21, // 45: quorumglass.v1.Closed.turnout:type_name -> quorumglass.v1.Turnout
+	64, // 46: quorumglass.v1.Freed.anchors:type_name -> quorumglass.v1.Freed.Anchored
+	1,  // 47: quorumglass.v1.Final.failure:type_name -> quorumglass.v1.Failure
+	37, // 48: quorumglass.v1.Final.shares:type_name -> quorumglass.v1.Share
+	21, // 49: quorumglass.v1.Final.turnout:type_name -> quorumglass.v1.Turnout
+	7,  // 50: quorumglass.v1.Final.roll:type_name -> quorumglass.v1.Roll
+	65, // 51: quorumglass.v1.Payment.payouts:type_name -> quorumglass.v1.Payment.Payout
+	13, // 52: quorumglass.v1.Event.requested:type_name -> quorumglass.v1.Requested
+	15, // 53: quorumglass.v1.Event.drawn:type_name -> quorumglass.v1.Drawn
+	20, // 54: quorumglass.v1.Event.keyed:type_name -> quorumglass.v1.Keyed
+	23, // 55: quorumglass.v1.Event.batch:type_name -> quorumglass.v1.Batch
+	33, // 56: quorumglass.v1.Event.closed:type_name -> quorumglass.v1.Closed
+	38, // 57: quorumglass.v1.Event.final:type_name -> quorumglass.v1.Final
+	40, // 58: quorumglass.v1.Event.payment:type_name -> quorumglass.v1.Payment
+	31, // 59: quorumglass.v1.Event.sealed:type_name -> quorumglass.v1.Sealed
+	24, // 60: quorumglass.v1.Event.revoked:type_name -> quorumglass.v1.Revoked
+	25, // 61: quorumglass.v1.Event.enlarged:type_name -> quorumglass.v1.Enlarged
+	32, // 62: quorumglass.v1.Event.left_in_line:type_name -> quorumglass.v1.LeftInLine
+	35, // 63: quorumglass.v1.Event.lost:type_name -> quorumglass.v1.Lost
+	30, // 64: quorumglass.v1.Event.moved:type_name -> quorumglass.v1.Moved
+	39, // 65: quorumglass.v1.Event.unlocked:type_name -> quorumglass.v1.Unlocked
+	29, // 66: quorumglass.v1.Event.carried:type_name -> quorumglass.v1.Carried
+	36, // 67: quorumglass.v1.Event.freed:type_name -> quorumglass.v1.Freed
+	49, // 68: quorumglass.v1.Event.transferred:type_name -> quorumglass.v1.Transferred
+	50, // 69: quorumglass.v1.Event.operator:type_name -> quorumglass.v1.Operator
+	52, // 70: quorumglass.v1.Event.custody:type_name -> quorumglass.v1.Custody
+	53, // 71: quorumglass.v1.Event.relieved:type_name -> quorumglass.v1.Relieved
+	45, // 72: quorumglass.v1.Event.amended:type_name -> quorumglass.v1.Amendment
+	46, // 73: quorumglass.v1.Event.edition:type_name -> quorumglass.v1.Edition
+	47, // 74: quorumglass.v1.Event.set_aside:type_name -> quorumglass.v1.SetAside
+	71, // 75: quorumglass.v1.Event.bundled:type_name -> quorumglass.v1.Bundled
+	72, // 76: quorumglass.v1.Event.roll_made:type_name -> quorumglass.v1.RollMade
+	73, // 77: quorumglass.v1.Event.roll_changed:type_name -> quorumglass.v1.RollChanged
+	74, // 78: quorumglass.v1.Event.era:type_name -> quorumglass.v1.Era
+	75, // 79: quorumglass.v1.Event.refused:type_name -> quorumglass.v1.Refused
+	43, // 80: quorumglass.v1.Event.worked:type_name -> quorumglass.v1.Worked
+	42, // 81: quorumglass.v1.Event.crowded:type_name -> quorumglass.v1.Crowded
+	11, // 82: quorumglass.v1.Event.electorate_set:type_name -> quorumglass.v1.ElectorateSet
+	44, // 83: quorumglass.v1.Event.charge:type_name -> quorumglass.v1.Charge
+	48, // 84: quorumglass.v1.Event.signed:type_name -> quorumglass.v1.Signed
+	66, // 85: quorumglass.v1.Worked.pieces:type_name -> quorumglass.v1.Worked.Piece
+	67, // 86: quorumglass.v1.Amendment.signatures:type_name -> quorumglass.v1.Amendment.Signature
+	18, // 87: quorumglass.v1.Operator.key:type_name -> quorumglass.v1.EpochKey
+	48, // 88: quorumglass.v1.Operator.key_signed:type_name -> quorumglass.v1.Signed
+	68, // 89: quorumglass.v1.LogProof.leaves:type_name -> quorumglass.v1.LogProof.Leaf
+	55, // 90: quorumglass.v1.Receipt.proof:type_name -> quorumglass.v1.LogProof
+	76, // 91: quorumglass.v1.Receipt.row:type_name -> quorumglass.v1.RowProof
+	55, // 92: quorumglass.v1.Receipt.eras:type_name -> quorumglass.v1.LogProof
+	4,  // 93: quorumglass.v1.Question.Base.of:type_name -> quorumglass.v1.Question.Base.Of
+	5,  // 94: quorumglass.v1.Worked.Piece.kind:type_name -> quorumglass.v1.Worked.Kind
+	95, // [95:95] is the sub-list for method output_type
+	95, // [95:95] is the sub-list for method input_type
+	95, // [95:95] is the sub-list for extension type_name
+	95, // [95:95] is the sub-list for extension extendee
+	0,  // [0:95] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_records_proto_init() }
@@ -6959,7 +6835,7 @@ func file_quorumglass_v1_records_proto_init() {
 	file_quorumglass_v1_eras_proto_init()
 	file_quorumglass_v1_rolls_proto_init()
 	file_quorumglass_v1_rows_proto_init()
-	file_quorumglass_v1_records_proto_msgTypes[36].OneofWrappers = []any{
+	file_quorumglass_v1_records_proto_msgTypes[35].OneofWrappers = []any{
 		(*Event_Requested)(nil),
 		(*Event_Drawn)(nil),
 		(*Event_Keyed)(nil),
@@ -6998,7 +6874,7 @@ func file_quorumglass_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_records_proto_rawDesc), len(file_quorumglass_v1_records_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   65,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

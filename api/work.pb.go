@@ -24,6 +24,7 @@ const (
 type CarryResponse_Step int32
 
 const (
+	// The carrier is stuck. It goes on trying, but the member should ask the next box too.
 	CarryResponse_STEP_UNSPECIFIED CarryResponse_Step = 0
 	CarryResponse_STEP_RECEIVED    CarryResponse_Step = 1
 	// The job has enough on its way. The piece goes on if one of those fails.

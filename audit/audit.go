@@ -54,6 +54,8 @@ type Options struct {
 	// Receipt, if set, adds to a full audit the check that its ballot was counted.
 	// [api.FromJSON] reads one from its file.
 	Receipt *api.Receipt
+	// Paper, if set, adds to a full audit the check of a return of paper ballots. [api.FromJSON] reads that too.
+	Paper *api.Paper
 	// Organiser, if set, is the key that requested a locked poll. It opens a result that has not been released.
 	Organiser ed25519.PrivateKey
 	// Progress, if set, is told how many of the poll's ballots are done. Calls
@@ -280,6 +282,9 @@ func examine(ctx context.Context, g *client.Genesis, s source, options Options) 
 	e.run("fee", e.checkFee)
 	if options.Receipt != nil {
 		e.run("receipt", e.orLost(checkReceipt))
+	}
+	if options.Paper != nil {
+		e.run("paper", func(c *check) { e.checkPaper(c, options.Paper) })
 	}
 	e.sumUp()
 	if e.network.Era() != network.Era() {

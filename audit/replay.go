@@ -56,8 +56,10 @@ func (e *examination) replayRows(c *check, rows []evidence.TakenRow) bool {
 	} else {
 		r.conclude()
 	}
-	c.join(r.check)
-	return len(r.check.findings) == 0
+	if c.join(r.check); len(r.check.findings) == 0 {
+		e.turns = &r.turns
+	}
+	return e.turns != nil
 }
 
 // advanceTo applies the moves and the changes that come before a leaf.

@@ -43,6 +43,8 @@ const (
 	WrongShare       Fault = "wrong share"
 	WrongResult      Fault = "wrong result"
 	WrongFee         Fault = "wrong fee"
+	// WrongPaper is a return of paper ballots that is not the poll's, or that counts somebody both ways or too often.
+	WrongPaper Fault = "wrong paper"
 	// Unsigned is a write that the log puts in the name of someone who did not sign it.
 	Unsigned Fault = "not signed by its author"
 	// ReceiptNotCounted is a receipt that the ledger signed, for a ballot that
@@ -60,7 +62,7 @@ type Finding struct {
 
 // A Check is one part of an audit.
 type Check struct {
-	// Name is log, authors, rules, details, seal, draw, roll, key, ballots, shares, lock, result, fee or receipt.
+	// Name is log, authors, rules, details, seal, draw, roll, key, ballots, shares, lock, result, fee, receipt or paper.
 	Name    string  `json:"name"`
 	Verdict Verdict `json:"verdict"`
 	// Detail says what was shown, or what stood in the way.

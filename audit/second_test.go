@@ -49,6 +49,9 @@ func (d *docket) examine(t *testing.T, g *audit.Genesis, files fs.FS, options au
 	if options.Receipt != nil {
 		must(0, os.WriteFile(archive+".receipt", must(api.ToJSON(options.Receipt, "")), 0o600))
 	}
+	if options.Paper != nil {
+		must(0, os.WriteFile(archive+".paper", must(api.ToJSON(options.Paper, "")), 0o600))
+	}
 	d.tests, d.opinions = append(d.tests, t.Name()), append(d.opinions, opinionOf(report, err))
 	return report, err
 }

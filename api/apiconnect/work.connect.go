@@ -56,7 +56,7 @@ const (
 // WorkServiceClient is a client for the quorumglass.v1.WorkService service.
 type WorkServiceClient interface {
 	// Carry takes one piece from a member of one of the shard's open jobs, or from a replica that relays
-	// it. The stream ends with the ledger's answer, or with a refusal. It is safe to repeat, at any box.
+	// it. The stream ends once the log shows the piece, or with a refusal. It is safe to repeat, at any box.
 	Carry(context.Context, *api.CarryRequest) (*connect.ServerStreamForClient[api.CarryResponse], error)
 	// Combine gives a carrier the Publish of the member whom it sent the shares. No share waits for it.
 	Combine(context.Context, *api.CombineRequest) (*api.CombineResponse, error)
@@ -148,7 +148,7 @@ func (c *workServiceClient) ReadWork(ctx context.Context, req *api.ReadWorkReque
 // WorkServiceHandler is an implementation of the quorumglass.v1.WorkService service.
 type WorkServiceHandler interface {
 	// Carry takes one piece from a member of one of the shard's open jobs, or from a replica that relays
-	// it. The stream ends with the ledger's answer, or with a refusal. It is safe to repeat, at any box.
+	// it. The stream ends once the log shows the piece, or with a refusal. It is safe to repeat, at any box.
 	Carry(context.Context, *api.CarryRequest, *connect.ServerStream[api.CarryResponse]) error
 	// Combine gives a carrier the Publish of the member whom it sent the shares. No share waits for it.
 	Combine(context.Context, *api.CombineRequest) (*api.CombineResponse, error)

@@ -13,9 +13,9 @@ const bytesOf = (...path) => new Uint8Array(readFileSync(join(...path)));
 async function verdictOf(archive) {
   const names = readdirSync(archive, { recursive: true }).filter((name) => statSync(join(archive, name)).isFile());
   const files = new Map(names.map((name) => [name, Object.assign(async () => bytesOf(archive, name), { size: statSync(join(archive, name)).size })]));
-  const receipt = existsSync(`${archive}.receipt`) ? bytesOf(`${archive}.receipt`) : undefined;
+  const [receipt, paper] = [`${archive}.receipt`, `${archive}.paper`].map((file) => (existsSync(file) ? bytesOf(file) : undefined));
   try {
-    const { verdict, established, findings, checks, shutOut } = await auditArchive({ genesis, files, receipt });
+    const { verdict, established, findings, checks, shutOut } = await auditArchive({ genesis, files, receipt, paper });
     const detail = JSON.stringify([findings, checks.filter((check) => check.verdict === "unavailable")]);
     return { verdict, established, warns: shutOut.length > 0, faults: [...new Set(findings.map(({ fault }) => fault))].sort(), detail };
   } catch (error) {

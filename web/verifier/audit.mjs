@@ -6,7 +6,7 @@ import { parseArgs } from "node:util";
 import { Refused } from "./bytes.js";
 import { auditArchive, openZip, quickCheck } from "./verifier.js";
 
-const usage = `Usage: node audit.mjs ARCHIVE --genesis FILE [--receipt FILE] [--json]
+const usage = `Usage: node audit.mjs ARCHIVE --genesis FILE [--receipt FILE] [--paper FILE] [--json]
        node audit.mjs POLL --quick --gateway URL,URL --genesis FILE [--json]
 
 Audits an archive from "quorumglass export", zipped or unpacked, or makes a quick audit of a poll through gateways.
@@ -22,6 +22,7 @@ function readArguments() {
         genesis: { type: "string", default: process.env.QUORUMGLASS_GENESIS ?? "genesis.json" },
         gateway: { type: "string", default: process.env.QUORUMGLASS_GATEWAY ?? "" },
         receipt: { type: "string" },
+        paper: { type: "string" },
         // Fetches no ballots; the gain was measured only in Go (journal/audit-archive.md). Off, because it cannot
         // catch a false sum (journal/what-a-check-establishes.md). Turn it on for a first look, or on a slow link.
         quick: { type: "boolean" },
@@ -30,7 +31,7 @@ function readArguments() {
         json: { type: "boolean" },
       },
     });
-    const live = /^\d+$/.test(positionals[0]) && values.gateway && !values.receipt;
+    const live = /^\d+$/.test(positionals[0]) && values.gateway && !values.receipt && !values.paper;
     return positionals.length === 1 && (live || !values.quick) ? { ...values, subject: positionals[0] } : undefined;
   } catch {
     return undefined;
@@ -97,7 +98,7 @@ async function main() {
   const genesis = await readFile(options.genesis, "utf8");
   const report = options.quick
     ? await quickCheck({ genesis, gateways: options.gateway.split(","), poll: options.subject })
-    : await auditPath(options.subject, { genesis, receipt: options.receipt && (await bytesOf(options.receipt)) });
+    : await auditPath(options.subject, { genesis, receipt: options.receipt && (await bytesOf(options.receipt)), paper: options.paper && (await bytesOf(options.paper)) });
   console.log(options.json ? asJSON(report) : describe(report));
   return exitCodes[report.verdict];
 }

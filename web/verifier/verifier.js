@@ -9,6 +9,7 @@ import { Finding, Report, requiring } from "./audit/report.js";
 import { checkRules, checkShape } from "./audit/rules.js";
 import { checkDetails } from "./audit/v3/details.js";
 import { checkLock } from "./audit/v3/lock.js";
+import { checkPaper } from "./audit/v3/paper.js";
 import { versionOf } from "./audit/versions.js";
 import { hex, need } from "./bytes.js";
 import { Log } from "./log/log.js";
@@ -20,14 +21,14 @@ export { openZip } from "./sources/zip.js";
 
 /**
  * Audits a whole archive, trusting only `genesis`, which is the text of the genesis file. `files` is as
- * openZip gives it, and `receipt` the bytes of a receipt's file, if any. Resolves to a report, whatever
+ * openZip gives it, and `receipt` and `paper` the bytes of those files, if any. Resolves to a report, whatever
  * its verdict, and throws only if the genesis or the archive cannot be read at all, they are of different networks, or the receipt is false.
  */
-export async function auditArchive({ genesis, files, receipt }) {
+export async function auditArchive({ genesis, files, receipt, paper }) {
   const network = readGenesis(genesis);
   const source = new Archive(files);
   const record = await source.record(network);
-  if (record.requested?.spec && record.final && record.payment) return audit(network, await source.logOf(network), record, source, { quick: false, receipt });
+  if (record.requested?.spec && record.final && record.payment) return audit(network, await source.logOf(network), record, source, { quick: false, receipt, paper });
   const report = new Report();
   await report.check("log", () => requiring("not in the log")(false, "poll.json lacks the poll's request, end or payment"));
   return unopened(report, false);
@@ -53,7 +54,7 @@ export async function quickCheck({ gateways, genesis, networkId, poll, signal })
   return { ...(opened ? await audit(...opened, source, { quick: true }) : unopened(report, true)), falseAnswers: source.falseAnswers };
 }
 
-async function audit(network, log, record, source, { quick, receipt }) {
+async function audit(network, log, record, source, { quick, receipt, paper }) {
   need(log.erasAt(0n).length > 0, "the record of one of the log's eras is missing");
   const version = versionOf(record);
   const poll = new Poll(network, log, record, source, version);
@@ -84,6 +85,7 @@ async function audit(network, log, record, source, { quick, receipt }) {
   }
   await run("fee", version.checkFee);
   if (receipt) await run("receipt", () => checkReceiptOrLoss(poll, receipt));
+  if (paper) await run("paper", () => checkPaper(poll, paper));
   return summary(poll, report, quick);
 }
 

@@ -29,14 +29,13 @@ func checkElectorate(spec *api.JobSpec) error {
 		return invalid("a contest needs a standing roll")
 	case electorate.Size < 1 || electorate.Size > spec.MaxVoters:
 		return invalid("the contest has %d voters, and must have from 1 to the %d that it has room for", electorate.Size, spec.MaxVoters)
+	case len(electorate.Limits) == 0:
+		return invalid("a contest must name the groups that it admits")
 	}
 	return checkLimitsOf(electorate.Limits, spec.Breakdowns)
 }
 
 func checkLimitsOf(limits []*api.Electorate_Limit, breakdowns []*api.Breakdown) error {
-	if len(limits) == 0 {
-		return invalid("a contest must name the groups that it admits")
-	}
 	for i, limit := range limits {
 		if uint64(limit.GetBreakdown()) >= uint64(len(breakdowns)) || (i > 0 && limit.GetBreakdown() <= limits[i-1].GetBreakdown()) {
 			return invalid("a contest's limits must be of its roll's breakdowns, in their order")
@@ -49,9 +48,11 @@ func checkLimitsOf(limits []*api.Electorate_Limit, breakdowns []*api.Breakdown) 
 	return nil
 }
 
-func isRising(list []uint32) bool {
+func isRising(list []uint32) bool { return risesBy(list, func(n uint32) uint32 { return n }) }
+
+func risesBy[T any, N uint32 | uint64](list []T, number func(T) N) bool {
 	for i := 1; i < len(list); i++ {
-		if list[i] <= list[i-1] {
+		if number(list[i]) <= number(list[i-1]) {
 			return false
 		}
 	}

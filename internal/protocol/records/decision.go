@@ -72,7 +72,11 @@ func QuorumMet(job *api.Job) bool {
 // Decide returns everyone's results from what a complete job opened, and what each question decides by them.
 func Decide(ctx context.Context, job *api.Job, opened Opened) ([]outcome.Question, []Decision, error) {
 	everyones := opened.Counts[:len(opened.Counts)/(1+len(job.Spec().GroupNames()))]
-	results, err := outcome.Read(Questions(job.Spec()), everyones, job.GetFinal().GetTurnout().GetWeight())
+	return decideAll(ctx, job, everyones, opened.Precincts, job.GetFinal().GetTurnout().GetWeight())
+}
+
+func decideAll(ctx context.Context, job *api.Job, counts []uint64, precincts [][]Preferences, weight uint64) ([]outcome.Question, []Decision, error) {
+	results, err := outcome.Read(Questions(job.Spec()), counts, weight)
 	if err != nil {
 		return nil, nil, Refusal(err)
 	}
@@ -82,7 +86,7 @@ func Decide(ctx context.Context, job *api.Job, opened Opened) ([]outcome.Questio
 	}
 	decisions := make([]Decision, len(results))
 	for i, q := range job.Spec().GetQuestions() {
-		d, err := decide(ctx, q, results[i], opened.Precincts, lot, job.GetSealed().GetCountEdition())
+		d, err := decide(ctx, q, results[i], precincts, lot, job.GetSealed().GetCountEdition())
 		if err != nil && ctx.Err() != nil {
 			return nil, nil, err
 		}
@@ -95,7 +99,7 @@ func Decide(ctx context.Context, job *api.Job, opened Opened) ([]outcome.Questio
 			}
 			results[i].Blank = d.blank
 		}
-		if !QuorumMet(job) {
+		if weight < job.Spec().GetQuorum() {
 			d.annul()
 		}
 		decisions[i] = d

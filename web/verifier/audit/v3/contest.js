@@ -7,7 +7,7 @@ import { requiring } from "../report.js";
 
 const rule = requiring("broken rule");
 
-/** @param {number[]} list */
+/** @param {(number | bigint)[]} list */
 export const rises = (list) => list.every((item, i) => i === 0 || item > list[i - 1]);
 
 /**
