@@ -147,6 +147,9 @@ func (p *Pool) URL(i int) string {
 	return p.servers[i].URL
 }
 
+// Client returns the one that reaches server i, for other services at the same address.
+func (p *Pool) Client(i int) *http.Client { return p.server(i).Client }
+
 // SetURL records that server i has moved.
 func (p *Pool) SetURL(i int, url string) {
 	p.routing.Lock()

@@ -253,9 +253,16 @@ func TestASlowWriteGoesOnUntilItsDeadline(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			c := new(Client).connect(network, []hedge.Server{{URL: "http://replica", Client: &http.Client{Transport: farReplica{takes: takes}}}}, time.Second)
 			_, key, _ := ed25519.GenerateKey(nil)
-			if _, err := c.WriteBy(t.Context(), time.Now().Add(window), key, &api.Write{Action: &api.Write_Deal{Deal: new(api.Deal)}}, nil); err != nil {
+			if err := writeBy(t.Context(), c, time.Now().Add(window), key, &api.Write{Action: &api.Write_Deal{Deal: new(api.Deal)}}, nil); err != nil {
 				t.Errorf("a write that takes %v, in a window of %v: %v", takes, window, err)
 			}
 		})
 	}
+}
+
+func writeBy(ctx context.Context, c *Client, deadline time.Time, key ed25519.PrivateKey, w *api.Write, attachment []byte) error {
+	return c.DeliverBy(ctx, deadline, key, w, func(ctx context.Context, signed *api.SignedWrite) error {
+		_, err := c.Submit(ctx, &api.SubmitRequest{Write: signed, Attachment: attachment})
+		return err
+	})
 }

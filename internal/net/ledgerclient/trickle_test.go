@@ -47,7 +47,7 @@ func TestPathsThatTrickleKeepNoDealingFromAQuickOne(t *testing.T) {
 		c.direct, c.quorum = true, 2
 		_, key, _ := ed25519.GenerateKey(nil)
 		began, deal := time.Now(), &api.Write{Action: &api.Write_Deal{Deal: new(api.Deal)}}
-		_, err := c.WriteBy(t.Context(), began.Add(2*time.Minute), key, deal, make([]byte, 465_000))
+		err := writeBy(t.Context(), c, began.Add(2*time.Minute), key, deal, make([]byte, 465_000))
 		if took := time.Since(began); err != nil || took > 20*time.Second {
 			t.Errorf("after %v: %v", took, err)
 		}

@@ -13,7 +13,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/boxclient"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/pieces"
-	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/node/operator/piecestore"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
@@ -31,8 +30,7 @@ const (
 
 // handIn returns nil once no box of the first shard wants any of the pieces that versions 2.0 and 2.1 left here.
 func (n *node) handIn(ctx context.Context) error {
-	dialer := transport.Dialer{Identity: n.identity, Proxy: n.config.Proxy, Network: n.config.Network}
-	boxes := boxclient.New(n.config.Genesis, dialer, n.ledger.Pool.URL)
+	boxes := boxclient.New(n.config.Genesis, n.dialer(), n.ledger.Pool.URL)
 	defer boxes.Close()
 	shard, err := boxes.Shard(0)
 	if err != nil {

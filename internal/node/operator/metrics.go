@@ -9,7 +9,7 @@ import (
 
 type metrics struct {
 	openJobs, epochKeys, tasks, handingIn prometheus.Gauge
-	publishes                             prometheus.Counter
+	publishes, detours                    prometheus.Counter
 	failures                              *prometheus.CounterVec
 	work                                  *prometheus.HistogramVec
 }
@@ -30,6 +30,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		tasks:     gauge("tasks", "Computations that are running or waiting for a processor."),
 		handingIn: gauge("handing_in", "Ballot boxes that may still want pieces of ballots from before edition 3."),
 		publishes: counter("publishes_total", "Results offered to the ledger, as combiner or backup."),
+		detours:   counter("detours_total", "Reads and uploads that went through a replica, where a ballot box should have served."),
 		failures:  counters("failures_total", "Things that this operator could not do: a stage's work, Keys, Proof or Disk.", "part"),
 		work: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    prefix + "work_seconds",

@@ -52,5 +52,6 @@ func (m *membership) followSettings(ctx context.Context, hinted uint64, interval
 		return
 	}
 	m.settings = settings.Number
+	m.courier.SetSettings(settings.Settings)
 	m.log.Info("the network's settings have changed", "number", settings.Number, "gateways", len(settings.Gateways))
 }

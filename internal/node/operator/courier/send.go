@@ -1,0 +1,169 @@
+package courier
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/boxclient"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/sys/sched"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+// A Piece is a dealing or a share.
+type Piece struct {
+	Errand
+	Member     int
+	Write      *api.Write
+	Attachment []byte
+	// Combine, for a share, returns the Publish that some shares give. They are only a carrier's word, but the ledger checks a result itself.
+	Combine func([]*api.Share) (*api.Write, error)
+}
+
+// Send signs a piece once, and so sends the same bytes wherever it goes. A carrier's word ends nothing: Send
+// goes on until Q replicas say that they need no more of it. End ctx when the stage ends, which as a rule is first.
+func (c *Courier) Send(ctx context.Context, p Piece) error {
+	return c.ledger.DeliverBy(ctx, p.Deadline, c.identity, p.Write, func(ctx context.Context, signed *api.SignedWrite) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		s := &sending{Courier: c, Piece: p, request: &api.SubmitRequest{Write: signed, Attachment: p.Attachment}}
+		if !p.isForBoxes() {
+			_, err := c.ledger.Submit(ctx, s.request)
+			return err
+		}
+		if err := s.begin(ctx); err != nil {
+			return err
+		}
+		return s.ensure(ctx)
+	})
+}
+
+// sending is one signed piece on its way.
+type sending struct {
+	*Courier
+	Piece
+	request *api.SubmitRequest
+	// combined has the keepers whose boxes have been answered with a result.
+	combined sync.Map
+}
+
+// begin sends the piece by the best way, and returns once that has had its time.
+func (s *sending) begin(ctx context.Context) error {
+	if shard := s.shardOf(s.Job); shard != nil {
+		s.carry(ctx, shard)
+	} else if err := s.relay(ctx); err != nil {
+		return err
+	} else {
+		sleep.For(ctx, s.patience(s.Errand))
+	}
+	return rpc.Refusal(ctx.Err())
+}
+
+// carry leaves a carrier that has the piece to go on with it, for as long as ctx lasts.
+func (s *sending) carry(ctx context.Context, shard *boxclient.Shard) {
+	carrying, giveUp := context.WithCancel(ctx)
+	moved, arrived := make(chan struct{}, 1), make(chan struct{}, 1)
+	delivery := boxclient.Delivery{Job: s.Job.Id, Write: s.request.Write, Attachment: s.Attachment}
+	delivery.Heard = func(keeper uint32, response *api.CarryResponse) {
+		sleep.Wake(arrived)
+		if len(response.Shares) > 0 && s.Combine != nil {
+			s.combine(carrying, shard, keeper, response.Shares)
+		}
+	}
+	upload := func() error {
+		go func() {
+			// Too late is how a spare piece ends. Any other refusal sends it to the replicas at once.
+			if err := shard.Carry(hedge.OnMove(carrying, func() { sleep.Wake(moved) }), delivery); err != nil && !isNeedless(err) {
+				giveUp()
+			}
+			sleep.Wake(arrived)
+		}()
+		if !s.awaitUpload(carrying, moved, arrived) {
+			giveUp()
+			s.doubt(shard, s.Job)
+		}
+		return nil
+	}
+	// On a slow link, large pieces that went together would all be late.
+	if len(s.Attachment) > rpc.LargeBody {
+		s.uplink.DoBy(carrying, sched.Bulk, s.Deadline, upload)
+	} else {
+		upload()
+	}
+	context.AfterFunc(ctx, giveUp)
+	sleep.For(carrying, s.patience(s.Errand))
+}
+
+// awaitUpload reports false if the piece stands still, or has used half of its time on the way.
+func (s *sending) awaitUpload(ctx context.Context, moved, arrived <-chan struct{}) bool {
+	patience := s.patience(s.Errand)
+	for last := time.Now().Add(s.Deadline.Sub(s.ledger.Now()) / 2); ; {
+		select {
+		case <-moved:
+		case <-time.After(min(patience, time.Until(last))):
+			return false
+		case <-arrived:
+			return true
+		case <-ctx.Done():
+			return true
+		}
+	}
+}
+
+// combine reports no failure, since the members publish as ever once the ledger shows the shares.
+func (s *sending) combine(ctx context.Context, shard *boxclient.Shard, keeper uint32, shares []*api.Share) {
+	if _, done := s.combined.LoadOrStore(keeper, nil); done {
+		return
+	}
+	if publish, err := s.Combine(shares); err == nil {
+		s.ledger.DeliverBy(ctx, s.Deadline, s.identity, publish, func(ctx context.Context, signed *api.SignedWrite) error {
+			return shard.Combine(ctx, keeper, signed)
+		})
+	}
+}
+
+// ensure gives the piece to each of Q replicas in turn, unless that one says that it has no need of it.
+// Stages often last because other members are slow, and to ask costs far less than to send.
+func (s *sending) ensure(ctx context.Context) error {
+	stage := api.Stage_STAGE_KEYGEN
+	if s.Write.GetGiveShare() != nil {
+		stage = api.Stage_STAGE_DECRYPTING
+	}
+	for turn := range s.quorum {
+		atReplica := s.ledger.Pool.Insist(ctx, turn)
+		response, err := s.ledger.GetJob(s.ledger.BeforeSeal(atReplica), &api.GetJobRequest{Id: s.Job.Id, AtLeast: stage})
+		job := response.GetJob()
+		has := hasMember(job.GetShares(), s.Member) || (stage == api.Stage_STAGE_KEYGEN && hasMember(job.GetDealings(), s.Member))
+		if err == nil && (has || job.GetStage() > stage) {
+			continue
+		}
+		if err := s.relay(atReplica); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *sending) relay(ctx context.Context) error {
+	if ctx.Err() != nil {
+		return rpc.Refusal(ctx.Err())
+	}
+	s.detoured()
+	if _, err := s.ledger.Submit(ctx, s.request); !isNeedless(err) {
+		return err
+	}
+	return nil
+}
+
+// isNeedless is true of the refusals that only mean that others, or another copy, were quicker.
+func isNeedless(err error) bool {
+	return api.ReasonOf(err) == api.Reason_REASON_TOO_LATE || api.ReasonOf(err) == api.Reason_REASON_DUPLICATE
+}
+
+func hasMember[M interface{ GetMember() uint32 }](accepted []M, member int) bool {
+	return slices.ContainsFunc(accepted, func(m M) bool { return int(m.GetMember()) == member })
+}
