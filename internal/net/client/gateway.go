@@ -21,6 +21,7 @@ type Gateway struct {
 	URL     string
 	Ledger  apiconnect.LedgerServiceClient
 	Ballots apiconnect.GatewayServiceClient
+	Shares  apiconnect.ShareServiceClient
 	silence silence
 }
 
@@ -34,6 +35,7 @@ func NewGateway(address string, httpClient connect.HTTPClient) (*Gateway, error)
 		URL:     address,
 		Ledger:  apiconnect.NewLedgerServiceClient(httpClient, address, rpc.ClientOptions()),
 		Ballots: apiconnect.NewGatewayServiceClient(httpClient, address, rpc.ClientOptions()),
+		Shares:  apiconnect.NewShareServiceClient(httpClient, address, rpc.ClientOptions()),
 	}, nil
 }
 

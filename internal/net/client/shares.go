@@ -1,7 +1,9 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 
 	"golang.org/x/sync/errgroup"
@@ -27,7 +29,7 @@ func PrepareFrom(ctx context.Context, g *Gateway, job *evidence.Job, members []u
 	}
 	keys := make([][]byte, len(members))
 	if check.NeedsKeys() {
-		if keys, err = blobsFrom(ctx, g, hashes); err != nil {
+		if keys, err = blobsFrom(ctx, g, 0, hashes); err != nil {
 			return nil, err
 		}
 	}
@@ -53,7 +55,7 @@ type ShareProof struct {
 }
 
 // ProofsFrom fetches some shares' proofs from one gateway, for [VerifyShares].
-func ProofsFrom(ctx context.Context, g *Gateway, check *evidence.ResultCheck, shares []*api.Share) ([]ShareProof, error) {
+func ProofsFrom(ctx context.Context, g *Gateway, id uint64, check *evidence.ResultCheck, shares []*api.Share) ([]ShareProof, error) {
 	proofs := make([]ShareProof, len(shares))
 	var hashes [][]byte
 	var places []*[]byte
@@ -64,11 +66,33 @@ func ProofsFrom(ctx context.Context, g *Gateway, check *evidence.ResultCheck, sh
 			hashes, places = append(hashes, share.GetAnchorHash()), append(places, &proofs[i].anchor)
 		}
 	}
-	blobs, err := records.InParts(hashes, check.MaxBlob(), func(some [][]byte) ([][]byte, error) { return blobsFrom(ctx, g, some) })
+	blobs, err := records.InParts(hashes, check.MaxBlob(), func(some [][]byte) ([][]byte, error) { return blobsFrom(ctx, g, id, some) })
 	for i, blob := range blobs {
 		*places[i] = blob
 	}
 	return proofs, err
+}
+
+// AwaitProofsFrom waits until a closed poll's carrier has a threshold of shares, and returns them with their
+// proofs, for [VerifyShares]. They are only a guess at those that the log will take.
+func AwaitProofsFrom(ctx context.Context, g *Gateway, job *api.Job) (proofs []ShareProof, err error) {
+	for threshold := int(job.Spec().GetThreshold()); len(proofs) < threshold; {
+		response, err := g.Shares.AwaitShares(ctx, &api.AwaitSharesRequest{Job: job.GetId(), First: uint32(len(proofs))})
+		if err != nil {
+			return nil, err
+		}
+		if len(response.Shares) != threshold || len(response.Proofs) == 0 || len(proofs)+len(response.Proofs) > threshold {
+			return nil, FalseAnswer(errors.New("these are not a threshold of shares"))
+		}
+		for _, proof := range response.Proofs {
+			share := response.Shares[len(proofs)]
+			if hash := sha256.Sum256(proof); !bytes.Equal(hash[:], share.GetProofHash()) {
+				return nil, FalseAnswer(errors.New("a proof does not have its share's hash"))
+			}
+			proofs = append(proofs, ShareProof{Share: share, proof: proof})
+		}
+	}
+	return proofs, nil
 }
 
 // VerifyShares checks that shares are decryptions of a total.
@@ -101,7 +125,7 @@ func VerifyAnchorsFrom(ctx context.Context, g *Gateway, check *evidence.ResultCh
 			members, hashes = append(members, member+1), append(hashes, hash)
 		}
 	}
-	anchors, err := blobsFrom(ctx, g, hashes)
+	anchors, err := blobsFrom(ctx, g, 0, hashes)
 	for i, anchor := range anchors {
 		if check.VerifyAnchor(members[i], anchor) != nil {
 			break

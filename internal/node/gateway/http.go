@@ -45,6 +45,8 @@ func (g *gateway) handler(serving context.Context) http.Handler {
 	from(l.polls)(apiconnect.LedgerServiceGetJobProcedure, limit.Route{Serve: ledger})
 	call(apiconnect.LedgerServiceSubmitProcedure, limit.Route{MaxBody: maxWrite, Serve: ledger})
 	mux.Handle(apiconnect.LedgerServiceWatchJobsProcedure, l.crossOrigin(l.watches, limit.Route{MaxBody: maxQuestion, Memory: perWatch, Serve: ledger}))
+	root, service = apiconnect.NewShareServiceHandler(relay{g, serving}, rpc.HandlerOptions())
+	mux.Handle(root, l.crossOrigin(l.shares, limit.Route{MaxBody: maxQuestion, Memory: perCall, Serve: limit.Decoded(service)}))
 
 	g.routePath(serving, mux)
 	call(rpc.StubPath, limit.Route{Serve: refuseMethod})

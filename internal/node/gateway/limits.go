@@ -38,6 +38,8 @@ type limits struct {
 	// These two are calls, and share their memory. Downloads have a rate of their own, so
 	// that whoever is over their share of it can still ask and write. Polls have none.
 	downloads, polls *limit.Allowance
+	// shares are downloads that wait, and so have memory of their own.
+	shares *limit.Allowance
 	// inLine holds the requests of voters whose passes have been checked.
 	inLine *limit.Budget
 
@@ -74,13 +76,14 @@ func newLimits(config Config) *limits {
 
 		public: whole(8192), voters: whole(16384),
 	}
+	l.shares = &limit.Allowance{Name: "waits for polls' shares", Memory: whole(callMemory / 2), Rate: l.downloads.Rate, Waste: l.downloads.Waste, Queue: queue}
 	l.input.Proxied = config.ClientHeader != ""
 	limit.FitDescriptors(l.public, l.voters)
 	return l
 }
 
 func (l *limits) refused() float64 {
-	return float64(l.uploads.Refused() + l.stubs.Refused() + l.knocks.Refused() + l.pages.Refused() + l.calls.Refused() + l.downloads.Refused() + l.polls.Refused() + l.watches.Refused() + l.agendas.Refused())
+	return float64(l.uploads.Refused() + l.stubs.Refused() + l.knocks.Refused() + l.pages.Refused() + l.calls.Refused() + l.downloads.Refused() + l.polls.Refused() + l.watches.Refused() + l.agendas.Refused() + l.shares.Refused())
 }
 
 // charge serves a route from an allowance.

@@ -27,8 +27,8 @@ const (
 // are what gateways say without proof: they decide when work is done, and never
 // what is believed. If a hint misled it, it starts afresh with [Client.Result].
 //
-// From the t-th share on there is one round trip, for the shares' proofs. The log's
-// proof of the final record comes with the watch.
+// From the t-th share on there is one round trip, for the shares' proofs, unless a [headStart]
+// has brought them already. The log's proof of the final record comes with the watch.
 type observation struct {
 	observer *Observer
 	waiter   *waiter
@@ -38,6 +38,7 @@ type observation struct {
 	total []byte
 	check *evidence.ResultCheck // set once prepared
 
+	ahead     *headStart // set once begun
 	verifying sync.WaitGroup
 	started   map[uint32]*api.Share // by member: the shares that are or were being verified
 }
@@ -114,6 +115,9 @@ func (o *observation) takeHint(ctx context.Context) error {
 	hint, proof, total := o.observer.latest(o.waiter)
 	if len(o.total) == 0 {
 		o.total = total
+	}
+	if hint.GetStage() == api.Stage_STAGE_DECRYPTING && o.ahead == nil {
+		o.ahead = o.startAhead(ctx, hint.GetClosed().GetWithheld())
 	}
 	o.startVerifying(ctx, hint.GetClosed().GetWithheld(), slices.Concat(hint.GetShares(), hint.GetFinal().GetShares()))
 	switch stage := hint.GetStage(); {
@@ -238,8 +242,11 @@ func (o *observation) startVerifying(ctx context.Context, withheld []uint32, sha
 	if o.check == nil || len(o.total) == 0 {
 		return
 	}
+	if o.ahead != nil && len(shares) < int(o.job.Record.Spec().GetThreshold()) {
+		return // these may be on their way
+	}
 	var fresh []*api.Share
-	for _, share := range shares {
+	for _, share := range o.ahead.without(shares) {
 		if member := share.GetMember(); o.started[member] == nil && member <= o.job.Record.Spec().GetCommittee() {
 			o.started[member] = share
 			fresh = append(fresh, share)
@@ -254,7 +261,7 @@ func (o *observation) startVerifying(ctx context.Context, withheld []uint32, sha
 			First:  o.id,
 			Urgent: true,
 			Put: func(ctx context.Context, g *client.Gateway) ([]client.ShareProof, error) {
-				return client.ProofsFrom(ctx, g, check, fresh)
+				return client.ProofsFrom(ctx, g, o.id, check, fresh)
 			},
 		})
 		if err == nil {

@@ -17,6 +17,8 @@ const (
 	// maxOverdue bounds the closed polls that are asked for in vain in each recheckAfterClose.
 	// If thousands are late it is because the network is busy, and to ask for them all would keep it so.
 	maxOverdue = 32
+	// maxAhead bounds the closed polls whose proofs are awaited at once.
+	maxAhead = 512
 	// observerStreams is how many gateways send the same watch. Noticing that
 	// the only one had paused would take longer than a tally does.
 	observerStreams = 2
@@ -30,6 +32,7 @@ type Observer struct {
 	stop      context.CancelFunc
 	preparing chan struct{}
 	overdue   chan struct{}
+	ahead     chan struct{}
 
 	mu      sync.Mutex
 	waiters map[uint64]map[*waiter]bool
@@ -53,6 +56,7 @@ func (c *Client) NewObserver() *Observer {
 		stop:      stop,
 		preparing: make(chan struct{}, maxPreparing),
 		overdue:   make(chan struct{}, maxOverdue),
+		ahead:     make(chan struct{}, maxAhead),
 		waiters:   map[uint64]map[*waiter]bool{},
 	}
 	// Each stream has gateways of its own, or one failure would bring them together for good.

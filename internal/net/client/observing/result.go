@@ -229,7 +229,7 @@ func (c *Client) resultFrom(ctx context.Context, g *client.Gateway, id uint64) (
 	if err != nil {
 		return ending{}, err
 	}
-	proofs, err := client.ProofsFrom(ctx, g, check, shares)
+	proofs, err := client.ProofsFrom(ctx, g, id, check, shares)
 	if err != nil {
 		return ending{}, err
 	}
