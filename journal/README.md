@@ -178,6 +178,8 @@ before this repository and is not in it.
 | [bugs](bugs.md) | a line for each bug that testing found |
 | [bugs/](bugs/README.md) | a file for each bug of version 2, and the reviews of their fixes |
 | [old-path-tests-adversary](old-path-tests-adversary.md) | each attack on members' batches, and the one on boxes that took its place |
+| [voters-wait-at-two](voters-wait-at-two.md) | one timer for trying more gateways, and what keeping the promise costs at a close |
+| [pace-of-pauses](pace-of-pauses.md) | how a gateway judges the speed at which its crowd can come back |
 | [overload-costs-time](overload-costs-time.md) | pauses in place of held stubs, and dating bytes before they are parsed |
 | [what-a-replica-pays-for](what-a-replica-pays-for.md) | rounds, wakings and open polls in a replica, and what each change gained |
 | [cheaper-ballot-path](cheaper-ballot-path.md) | rounds of stores, cheaper stubs, and what a ballot still costs |

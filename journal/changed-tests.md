@@ -908,3 +908,13 @@ None of these changes has had a second reader.
 
 `TestAMeetingOnOddDevices` failed once in three crowded runs. It opened two motions and then a link, and awaited the list. The page's gateway had yet to read the second key, so the page rightly went to each motion as it opened.
 That test, and one in hall_test.go that began alike, now wait until the gateway lists both. No assertion or limit has changed.
+
+## Voters wait at two gateways, and the new pace
+
+None of these changes has had a second reader.
+
+- `casting.TestStories`: nine endings differ, as [the rule](voters-wait-at-two.md) intends. Six only send fewer stubs. "Five of six hung" takes 121 s and not 8, far from the close. "Two swallow it" now closes at 45 s, to keep its vector short; `TestAVoterWhoseGatewaysAnswerTriesOneMoreEveryTwoMinutes` has the far close.
+- `TestOneHonestGatewayIsEnough` keeps its 120 s near the close, and for the first two gateways. Far from the close it allows two minutes more for each later one, so it is weaker there. Stories now last up to 300 s, and so do their faults. `TestOneWhoCameEarlyReachesEachGatewayNoLaterThan…` is new, and holds the last 30 s.
+- `TestGatewaysWorkOffAStall` had two cases at 60% whose voters shared what they learnt, and one at 35%. It now has 70% with voters who cast alone, but its gateways give no room while they are behind, as the product's do. The expected failure at 50% passes on the unchanged model.
+- `TestAVoterSendsOneMoreRequestEachTimeThatTheLagDoubles` is replaced by a bound on the count itself: 2, and one for each 30 s. That is under the old counts at every lag that it tried. Two tests of `Lags` went with it.
+- The tests in `awaited/pauses_test.go` set the pace to 1, 3 or 10 a second. It is now at least 80, so their crowds are larger in proportion, and come slowly enough not to raise it. Their times are the same.

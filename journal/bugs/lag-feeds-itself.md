@@ -1,6 +1,6 @@
 # Gateways that lag get more requests, and so lag more
 
-**Open, and narrowed in version 3.1.** It breaks the promise that overload costs only time.
+**Narrowed in version 3.1, and [mended in version 4](../voters-wait-at-two.md) up to the loads given there.** It broke the promise that overload costs only time.
 
 **Showed.** In [`nation`](../nation.md#the-whole), with 32 gateways of eight cores. They were 35 to 50% busy at 41,000 ballots a second, and about 70% once one poll's voters had to wait.
 Then the leader's keeper died. Receipts fell for the rest of the run, to about 14,000 a second, even after the load was back to 41,000. Boxes were by then about a fifth busy.
@@ -43,4 +43,4 @@ Treating that lag only as a round trip, which is capped at 4 s, gave 55%, 40%, 5
 **What is left.** A device that casts one ballot cannot tell 32 gateways that lag from 31 that hang, and is promised that one honest gateway is enough. So its requests must grow with the lag. They now grow by one as it doubles.
 The old test asked that they level off, and was replaced by one of that bound. Only a cheaper way to drop a stale request would do more.
 
-**Tests.** `TestGatewaysWorkOffAStall` and `TestAVoterSendsOneMoreRequestEachTimeThatTheLagDoubles`. `TestBugVotersWhoCastAloneKeepBusyGatewaysBehind` is expected to fail.
+**Tests.** `TestGatewaysWorkOffAStall`, `TestVotersWhoCastAloneLetBusyGatewaysCatchUp` and `TestReceiptsRecoverFromAStallAtSeventyPercent`.

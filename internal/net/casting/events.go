@@ -21,7 +21,8 @@ func (p *Policy) Held(name Request, now time.Time) {
 	if !r.open {
 		return
 	}
-	r.held, g.hasRoom, g.unanswered, g.breaks = true, false, 0, 0
+	r.held, g.hasRoom = true, false
+	g.answered()
 	p.hear(now)
 	g.silentAt = now.Add(p.silence())
 	g.stubAt = g.silentAt
@@ -35,7 +36,7 @@ func (p *Policy) Late(name Request, now time.Time) {
 		return
 	}
 	p.Held(name, now)
-	r.late, p.nearAt = true, now
+	r.late, p.nearAt, p.hurryAt = true, now, now
 	if g == p.current && !name.Stub {
 		p.current = nil
 	}
@@ -58,7 +59,8 @@ func (p *Policy) Ticketed() {
 // Room notes that a stub has ended with the word that its gateway would take the ballot.
 func (p *Policy) Room(gateway int, now time.Time) {
 	if g := &p.gateways[gateway]; g.stub.open {
-		g.hasRoom, g.outOfTouch, g.unanswered, g.breaks = true, false, 0, 0
+		g.hasRoom, g.outOfTouch = true, false
+		g.answered()
 		p.end(g, &g.stub)
 		p.hear(now)
 		g.silentAt = now.Add(repeatAfter + p.silence()) // it has nothing to answer until the next stub
@@ -69,7 +71,9 @@ func (p *Policy) Room(gateway int, now time.Time) {
 func (p *Policy) Paused(gateway int, pause time.Duration, now time.Time) {
 	if g := &p.gateways[gateway]; g.stub.open {
 		g.pause = min(max(pause, leastPause), intake.LongestPause)
-		g.stub.open, g.stub.paused, g.hasRoom, g.outOfTouch, g.unanswered, g.breaks = false, true, false, false, 0, 0
+		g.stub.open, g.stub.paused, g.hasRoom, g.outOfTouch = false, true, false, false
+		g.answered()
+		g.answers = p.large // a small poll has its own share of room, so no crowd explains a long wait
 		g.stubAt, g.silentAt = now.Add(g.pause), now.Add(g.pause+p.silence())
 		if p.hear(g.stubAt); g.stubAt.After(p.backAt) {
 			p.backAt = g.stubAt
@@ -77,11 +81,24 @@ func (p *Policy) Paused(gateway int, pause time.Duration, now time.Time) {
 	}
 }
 
+func (g *gateway) answered() { g.unanswered, g.breaks, g.answers, g.failed = 0, 0, true, false }
+
 func (p *Policy) hear(until time.Time) {
 	if until.After(p.heardAt) {
 		p.heardAt = until
 	}
 }
+
+// Unconnected notes that a request has had no connection for [Policy.ConnectWait]. It stays open.
+// Only the first gateway is left for that: a second one that was slow to connect would be a crowd's reason to try a third.
+func (p *Policy) Unconnected(name Request, now time.Time) {
+	if g, r := p.find(name); r.unread() && len(p.tried) == 1 && !g.answers {
+		g.silentAt = now
+	}
+}
+
+// ConnectWait is how long a gateway whose machine is on takes to accept a connection, at most.
+func (p *Policy) ConnectWait() time.Duration { return repeatAfter/4 + p.delay }
 
 // Broke notes that a request has ended with no word from the gateway itself.
 func (p *Policy) Broke(name Request, now time.Time) {
@@ -102,10 +119,14 @@ func (p *Policy) backOff(g *gateway, now time.Time) {
 		bound = max(bound, min(repeatAfter<<g.breaks, longestWait, p.nearAt.Sub(now)))
 	}
 	g.breaks, p.draw = min(g.breaks+1, mostUnanswered), p.draw*drawStep%Draws
-	wait := time.Duration(bound.Milliseconds()*int64(p.draw)/Draws) * time.Millisecond
-	if wait > 0 && now.Add(wait).After(g.stubAt) {
+	if wait := drawn(bound, p.draw); wait > 0 && now.Add(wait).After(g.stubAt) {
 		g.stubAt = now.Add(wait)
 	}
+}
+
+// drawn is the part of a time that a draw picks, in whole milliseconds.
+func drawn(bound time.Duration, draw int) time.Duration {
+	return time.Duration(bound.Milliseconds()*int64(draw)/Draws) * time.Millisecond
 }
 
 // fail ends an open request that has come to nothing.
@@ -117,7 +138,7 @@ func (p *Policy) fail(g *gateway, r *request, now time.Time) {
 	p.end(g, r)
 	g.hasRoom = false
 	if !g.upload.open { // a stub's bad luck is no reason to leave an upload
-		g.silentAt = now
+		g.silentAt, g.failed = now, true
 	}
 }
 
@@ -150,6 +171,8 @@ func (p *Policy) Refused(name Request, reason api.Reason, now time.Time) {
 	}
 	if reason.Retryable() {
 		p.fail(g, r, now)
+		// An upload that found no room has only been told to send the stub.
+		g.failed = g.failed && (name.Stub || reason != api.Reason_REASON_OVERLOADED)
 		return
 	}
 	p.gateways[name.Gateway], p.refusedAt = gateway{out: true}, now

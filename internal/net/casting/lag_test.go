@@ -23,10 +23,10 @@ func requestsAtLag(lag int) (requests int) {
 }
 
 // They cannot level off: 32 gateways that lag look like 31 that hang, and one honest one must be enough.
-func TestAVoterSendsOneMoreRequestEachTimeThatTheLagDoubles(t *testing.T) {
-	for lag := 12_000; lag <= 48_000; lag *= 2 {
-		if few, many := requestsAtLag(lag), requestsAtLag(2*lag); many > few+1 {
-			t.Errorf("a voter sends %d requests at a lag of %d ms, and %d at twice that", few, lag, many)
+func TestAVoterSendsOneMoreRequestForEachHalfMinuteOfLag(t *testing.T) {
+	for _, lag := range []int{12_000, 24_000, 48_000, 96_000} {
+		if requests, most := requestsAtLag(lag), 2+lag/30_000; requests > most {
+			t.Errorf("a voter sends %d requests at a lag of %d ms, want at most %d", requests, lag, most)
 		}
 	}
 }

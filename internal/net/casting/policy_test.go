@@ -36,11 +36,11 @@ func TestStories(t *testing.T) {
 		{vector{Name: "the close comes near", Closes: 30_200}, []conduct{healthy, healthy}, ending{receipt, 300, 1, 1}},
 		{vector{Name: "dead", Closes: far}, []conduct{dead, healthy, healthy}, ending{receipt, 311, 2, 2}},
 		{vector{Name: "two dead", Closes: far}, []conduct{dead, dead, healthy}, ending{receipt, 312, 2, 3}},
-		{vector{Name: "hung", Closes: far}, []conduct{hung, healthy, healthy}, ending{receipt, 1310, 2, 2}},
+		{vector{Name: "hung", Closes: far}, []conduct{hung, healthy, healthy}, ending{receipt, 1310, 2, 1}},
 		{vector{Name: "hung over the close", Closes: near}, []conduct{hung, closedAt(near, 9000)}, ending{receipt, 1300, 2, 2}},
 		{vector{Name: "frozen after its ticket", Closes: far}, []conduct{freezes, closedAt(near, 9000)}, ending{receipt, 1320, 2, 2}},
 		{vector{Name: "late until a ticket comes", Closes: near}, []conduct{slowTicket, closedAt(0, 9000)}, ending{receipt, 2000, 2, 4}},
-		{vector{Name: "two swallow it", Closes: far}, []conduct{swallows, swallows, healthy}, ending{receipt, 6320, 3, 2}},
+		{vector{Name: "two swallow it", Closes: 45_000}, []conduct{swallows, swallows, healthy}, ending{receipt, 15310, 3, 2}},
 		{vector{Name: "two are out of touch", Closes: near}, []conduct{cutOff, cutOff, healthy}, ending{receipt, 320, 2, 3}},
 		{vector{Name: "one is out of touch, far from the close", Closes: far}, []conduct{cutOff, healthy}, ending{receipt, 320, 2, 1}},
 		{vector{Name: "all are out of touch for a while", Closes: near}, slices.Repeat([]conduct{until(1500, cutOff, healthy)}, 8), ending{receipt, 2300, 3, 10}},
@@ -48,7 +48,7 @@ func TestStories(t *testing.T) {
 		{vector{Name: "a false receipt", Closes: far}, []conduct{lies, healthy}, ending{receipt, 320, 2, 1}},
 		{vector{Name: "a false refusal", Closes: far}, []conduct{revoked, healthy}, ending{receipt, 320, 2, 1}},
 		{vector{Name: "falsely late", Closes: far}, []conduct{closedAt(0, 9000), healthy}, ending{receipt, 320, 2, 2}},
-		{vector{Name: "all full", Closes: far}, []conduct{fullUntil(5000), fullUntil(4000), fullUntil(5000)}, ending{receipt, 4850, 2, 10}},
+		{vector{Name: "all full", Closes: far}, []conduct{fullUntil(5000), fullUntil(4000), fullUntil(5000)}, ending{receipt, 4850, 2, 8}},
 		{vector{Name: "a large poll", Closes: far, Voters: 5000}, []conduct{healthy, healthy}, ending{receipt, 300, 1, 0}},
 		{vector{Name: "a large poll, near the close", Closes: near, Voters: 5000}, []conduct{healthy, healthy}, ending{receipt, 310, 1, 2}},
 		{vector{Name: "a crowd", Closes: near, Voters: 5000}, []conduct{pausesUntil(30_000, 17_000), pausesUntil(30_000, 23_000)}, ending{receipt, 34330, 1, 5}},
@@ -57,19 +57,19 @@ func TestStories(t *testing.T) {
 		{vector{Name: "one sends it away while the other restarts", Closes: near}, []conduct{pausesUntil(horizon, far), until(1500, dead, healthy)}, ending{receipt, 2310, 2, 4}},
 		{vector{Name: "one sends it away while the other is long gone", Closes: near}, []conduct{pausesUntil(horizon, far), until(20_500, dead, healthy)}, ending{receipt, 21310, 2, 23}},
 		{vector{Name: "a stub vanishes after a pause", Closes: near, Voters: 5000}, []conduct{until(1000, fullUntil(1000), until(2000, hung, healthy))}, ending{receipt, 3820, 1, 3}},
-		{vector{Name: "a crowd at sixteen", Closes: far}, slices.Repeat([]conduct{pausesUntil(100_000, 25_000)}, 16), ending{receipt, 100360, 2, 24}},
+		{vector{Name: "a crowd at sixteen", Closes: far}, slices.Repeat([]conduct{pausesUntil(100_000, 25_000)}, 16), ending{receipt, 100360, 2, 16}},
 		{vector{Name: "sixteen lag by ten seconds", Closes: near}, slices.Repeat([]conduct{always(word{after: 10_000, event: receipt})}, 16), ending{receipt, 10000, 1, 11}},
 		{vector{Name: "sixteen remember no more voters", Closes: far}, slices.Repeat([]conduct{until(30_000, refuses(api.Reason_REASON_OVERLOADED), healthy)}, 16), ending{receipt, 33320, 2, 39}},
-		{vector{Name: "sixteen lag by 45 seconds", Closes: far}, slices.Repeat([]conduct{always(word{after: 45_000, event: receipt})}, 16), ending{receipt, 45000, 1, 11}},
-		{vector{Name: "sixteen lag by 45 seconds, in a large poll", Closes: far, Voters: 5000}, slices.Repeat([]conduct{always(word{after: 45_000, event: receipt})}, 16), ending{receipt, 45000, 1, 5}},
-		{vector{Name: "three hung in a large poll, as the close comes near", Closes: 36_000, Voters: 5000}, []conduct{hung, hung, hung, healthy}, ending{receipt, 6310, 2, 4}},
-		{vector{Name: "five of six hung", Closes: far}, []conduct{hung, hung, hung, hung, hung, healthy}, ending{receipt, 8310, 2, 10}},
+		{vector{Name: "sixteen lag by 45 seconds", Closes: far}, slices.Repeat([]conduct{always(word{after: 45_000, event: receipt})}, 16), ending{receipt, 45000, 1, 2}},
+		{vector{Name: "sixteen lag by 45 seconds, in a large poll", Closes: far, Voters: 5000}, slices.Repeat([]conduct{always(word{after: 45_000, event: receipt})}, 16), ending{receipt, 45000, 1, 2}},
+		{vector{Name: "three hung in a large poll, as the close comes near", Closes: 36_000, Voters: 5000}, []conduct{hung, hung, hung, healthy}, ending{receipt, 5060, 2, 3}},
+		{vector{Name: "five of six hung", Closes: far}, []conduct{hung, hung, hung, hung, hung, healthy}, ending{receipt, 121310, 2, 10}},
 		{vector{Name: "five of six dead", Closes: far}, []conduct{dead, dead, dead, dead, dead, healthy}, ending{receipt, 315, 2, 6}},
 		{vector{Name: "too slow to answer", Closes: near}, []conduct{until(40_000, hung, healthy)}, ending{receipt, 84310, 2, 4}},
 		{vector{Name: "the only one restarts", Closes: far}, []conduct{until(2500, dead, healthy)}, ending{receipt, 3311, 2, 4}},
 		{vector{Name: "the only one loses the upload", Closes: far}, []conduct{until(1, hung, healthy)}, ending{receipt, 4300, 2, 3}},
 		{vector{Name: "a slow link", Closes: far, RoundTrip: 400, Upload: 2000}, []conduct{slowUpload(2700), healthy}, ending{receipt, 2700, 1, 2}},
-		{vector{Name: "a link slower than was measured", Closes: far, RoundTrip: 50}, []conduct{slowUpload(7000), slowUpload(7000)}, ending{receipt, 7000, 2, 11}},
+		{vector{Name: "a link slower than was measured", Closes: far, RoundTrip: 50}, []conduct{slowUpload(7000), slowUpload(7000)}, ending{receipt, 7000, 2, 7}},
 		{vector{Name: "late", Closes: -500}, []conduct{closedAt(0, 1500), closedAt(0, 1500)}, ending{"TooLate", 1500, 1, 2}},
 		{vector{Name: "two ways to be late", Closes: far}, []conduct{tooLate, refuses(api.Reason_REASON_NOT_COUNTED), healthy}, ending{"NotCounted", 20, 1, 1}},
 		{vector{Name: "a bad proof goes wherever its stub went", Closes: near}, []conduct{badProof, badProof, badProof, badProof}, ending{"BadProof", 150, 3, 3}},
@@ -83,6 +83,15 @@ func TestStories(t *testing.T) {
 		{vector{Name: "turned away in a large poll, as the close comes near", Closes: 50_000, Voters: 5000, Draw: 700}, []conduct{until(25_000, dead, healthy)}, ending{receipt, 25561, 2, 13}},
 		{vector{Name: "turned away in a small poll", Closes: far, Draw: 700}, []conduct{until(20_000, dead, healthy)}, ending{receipt, 20521, 2, 21}},
 		{vector{Name: "turned away again after an answer", Closes: far, Voters: 5000, Draw: 5}, []conduct{until(9000, dead, until(25_000, fullUntil(horizon), until(28_000, dead, healthy)))}, ending{receipt, 28552, 2, 17}},
+		{vector{Name: "two hung, far from the close", Closes: far}, []conduct{hung, hung, healthy}, ending{receipt, 31310, 2, 4}},
+		{vector{Name: "two hung, and one dead", Closes: far}, []conduct{hung, dead, hung, healthy}, ending{receipt, 31311, 2, 35}},
+		{vector{Name: "five of six hung, with a minute left", Closes: 60_000, Draw: 700}, []conduct{hung, hung, hung, hung, hung, healthy}, ending{receipt, 27256, 2, 9}},
+		{vector{Name: "two of its own hung", Closes: far, Own: []int{0, 1}}, []conduct{hung, hung, healthy}, ending{receipt, 2310, 2, 3}},
+		{vector{Name: "two feign a crowd, far from the close", Closes: far, Voters: 5000}, []conduct{feigns, feigns, healthy}, ending{receipt, 120320, 2, 5}},
+		{vector{Name: "two feign a crowd in a small poll", Closes: far}, []conduct{feigns, feigns, healthy}, ending{receipt, 30320, 2, 3}},
+		{vector{Name: "four feign a crowd until the close", Closes: 100_000, Voters: 5000, Draw: 700}, []conduct{feigns, feigns, feigns, feigns, healthy}, ending{receipt, 95535, 2, 5}},
+		{vector{Name: "one dies during a pause", Closes: far, Voters: 5000}, []conduct{until(5000, pausesUntil(5000, 10_000), dead), feigns, healthy}, ending{receipt, 14320, 2, 7}},
+		{vector{Name: "both lose all that is sent for a while", Closes: far}, slices.Repeat([]conduct{until(5000, hung, healthy)}, 2), ending{receipt, 30310, 2, 2}},
 		{vector{Name: "all lie", Closes: far}, []conduct{lies, lies}, ending{"AllLied", 20, 1, 1}},
 	} {
 		story.play(story.gateways)
@@ -149,7 +158,12 @@ func TestOneHonestGatewayIsEnough(t *testing.T) {
 		v := vector{Closes: []int{near, far}[random.IntN(2)], Voters: random.IntN(2 * largePoll), Draw: random.IntN(Draws)}
 		v.play(gateways)
 
-		if e := v.ending(); e.how != "receipt" || e.stubs > len(gateways)*(e.at/1000+3) {
+		// Far from the close, each of the third and fourth gateways may take two minutes more.
+		inTime := 120_000
+		if v.Closes == far {
+			inTime += 120_000 * max(0, honest-1)
+		}
+		if e := v.ending(); e.how != "receipt" || e.at >= inTime || e.stubs > len(gateways)*(e.at/1000+3) {
 			t.Fatalf("seed %d: %+v", seed, e)
 		}
 		last := horizon

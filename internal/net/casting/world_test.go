@@ -9,7 +9,7 @@ import (
 
 // Times in these tests are milliseconds from the first step.
 const (
-	horizon = 120_000
+	horizon = 300_000
 	// far and near are two closes.
 	far, near = 3_600_000, 500
 )
@@ -106,6 +106,9 @@ var (
 	hung     = always()
 	dead     = always(word{after: 1, event: "broke"})
 	lies     = always(word{after: 10, event: "lied"})
+	feigns   = pausesUntil(horizon, far)
+	// switchedOff neither takes a connection nor refuses one.
+	switchedOff = always(word{after: 250, event: "unconnected"})
 	// freezes gives a ticket, and then loses its power.
 	freezes = until(1, always(word{after: 10, event: "held", ticket: true}), hung)
 )
@@ -114,6 +117,7 @@ var (
 type vector struct {
 	Name      string `json:"name"`
 	Order     []int  `json:"order"`
+	Own       []int  `json:"own,omitempty"`
 	Closes    int    `json:"closes"`
 	Voters    int    `json:"voters,omitempty"`
 	RoundTrip int    `json:"roundTrip,omitempty"`
@@ -152,7 +156,7 @@ func (v *vector) play(conducts []conduct) {
 		v.Order = append(v.Order, number)
 	}
 	policy := New(Config{
-		Order: v.Order, Closes: at(v.Closes), Voters: v.Voters, Draw: v.Draw,
+		Order: v.Order, Own: v.Own, Closes: at(v.Closes), Voters: v.Voters, Draw: v.Draw,
 		RoundTrip: time.Duration(v.RoundTrip) * time.Millisecond, Upload: time.Duration(v.Upload) * time.Millisecond,
 	})
 	var coming []pending
@@ -198,6 +202,8 @@ func (p pending) tell(policy *Policy) turn {
 	case "paused":
 		policy.Paused(p.from.Gateway, time.Duration(p.pause)*time.Millisecond, now)
 		told.Pause = p.pause
+	case "unconnected":
+		policy.Unconnected(p.from, now)
 	case "broke":
 		policy.Broke(p.from, now)
 	case "refused":

@@ -97,8 +97,10 @@ type report struct {
 	pause  time.Duration
 	// outOfTouch comes with a sign of life, room or a pause.
 	outOfTouch bool
-	fate       *fate
-	err        error
+	// unconnected says that the request, which goes on, has yet to get a connection.
+	unconnected bool
+	fate        *fate
+	err         error
 }
 
 func (d *delivery) run(ctx context.Context) (*api.Receipt, error) {
@@ -113,7 +115,7 @@ func (d *delivery) run(ctx context.Context) (*api.Receipt, error) {
 		Own:    d.route.OwnAmong(d.urls),
 		Order:  policy.Order(d.stub.Poll, d.stub.Credential.Serial, d.route.Stripe, len(d.urls)),
 		Closes: d.route.EarliestClose, Voters: int(d.route.Request.Spec().GetMaxVoters()),
-		RoundTrip: link.RoundTrip, Lag: d.client.lags.Usual(time.Now()), Upload: link.Upload, ThinLink: link.IsThin(), Withheld: d.confirmed != nil,
+		RoundTrip: link.RoundTrip, Upload: link.Upload, ThinLink: link.IsThin(), Withheld: d.confirmed != nil,
 		Draw: 1 + rand.IntN(policy.Draws-1),
 	})
 	for ctx.Err() == nil {
@@ -163,13 +165,9 @@ func (d *delivery) send(ctx context.Context, request policy.Request) {
 	if d.trace.Sent != nil {
 		d.trace.Sent(url)
 	}
-	sent := time.Now()
 	post := rpc.Post{
 		Path: rpc.CastPath, Body: d.data, Tickets: d.tickets.shown(),
 		Held: func(place rpc.Place, ticket string) {
-			if place == rpc.InLine { // which a gateway says as soon as it has read the request
-				d.client.lags.Note(url, sent, time.Now())
-			}
 			d.tell(ctx, report{from: request, held: place, ticket: ticket})
 		},
 		Alive:      func() { d.tell(ctx, report{from: request, held: rpc.Still}) },
@@ -178,8 +176,10 @@ func (d *delivery) send(ctx context.Context, request policy.Request) {
 	if request.Stub {
 		post.Path, post.Body = rpc.StubPath, d.stub.Bytes()
 	}
+	unconnected := time.AfterFunc(d.policy.ConnectWait(), func() { d.tell(ctx, report{from: request, unconnected: true}) })
 	go func() {
-		answer, err := post.To(ctx, d.http, url)
+		answer, err := post.To(rpc.OnConnected(ctx, func() { unconnected.Stop() }), d.http, url)
+		unconnected.Stop()
 		r := report{from: request, room: answer.GetRoom(), pause: time.Duration(answer.GetPauseMs()) * time.Millisecond, outOfTouch: answer.GetOutOfTouch(), err: err}
 		r.fate = d.provedBy(err)
 		if receipt := answer.GetReceipt(); receipt != nil {
@@ -223,6 +223,8 @@ func (d *delivery) hear(ctx context.Context, r report) {
 	case r.err != nil:
 		d.policy.Refused(r.from, api.ReasonOf(r.err), now)
 		d.noteRefusal(ctx, r.from.Gateway, r.err)
+	case r.unconnected:
+		d.policy.Unconnected(r.from, now)
 	case r.room:
 		d.policy.Room(r.from.Gateway, now)
 	case r.pause > 0:

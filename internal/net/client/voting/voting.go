@@ -3,15 +3,12 @@
 package voting
 
 import (
-	policy "github.com/quorumglass/quorumglass/internal/net/casting"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
-// A Client votes. It is safe for concurrent use. Keep one for many ballots,
-// since it learns from each how long gateways take to answer.
+// A Client votes. It is safe for concurrent use.
 type Client struct {
 	*client.Client
-	lags policy.Lags
 }
 
 // New returns a voter that reaches the network through c.

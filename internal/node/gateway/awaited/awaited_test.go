@@ -28,7 +28,7 @@ type story struct {
 
 func newStory(t *testing.T, terms *Terms) *story {
 	s := &story{t: t, now: -200_000, asked: map[Voter]int{}}
-	s.Core = New(Config{Voters: 100, Returns: 10, Standstill: time.Second / 2, HasRoom: func(uint64) bool { return !s.full }, Ask: func(who Voter) { s.asked[who]++ }})
+	s.Core = New(Config{Voters: 100, Standstill: time.Second / 2, HasRoom: func(uint64) bool { return !s.full }, Ask: func(who Voter) { s.asked[who]++ }})
 	s.Advance(closeMs + s.now)
 	if terms != nil {
 		terms.ClosesMs += closeMs

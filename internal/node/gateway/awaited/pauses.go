@@ -18,22 +18,11 @@ const (
 	mostHaste = 2
 	// widestSpread is several times what a voter who is back needs to be counted.
 	widestSpread = 8 * time.Second
-	// mostTried is at how many gateways a voter in a crowd soon waits.
-	mostTried = 4
+	// A voter in a crowd waits at two gateways, and near the close soon at four.
+	triedFar, triedNear = 2, 4
+	// aheadOfPace is how much faster than the pace voters come back.
+	aheadOfPace = 1.25
 )
-
-// A pace is how many of a gateway's voters the log takes in a second, through any gateway. It rises at once,
-// and falls slowly, so that an outage does not send voters away for longer than it will take to serve them.
-type pace struct {
-	perSecond, counted int
-	since              time.Duration
-}
-
-func (p *pace) advance(worked time.Duration) {
-	if worked-p.since >= time.Second {
-		*p = pace{perSecond: max(p.counted, p.perSecond*7/8), since: worked}
-	}
-}
 
 // Pause returns how long a voter who has entered should stay away. That is not silence, and nor is it
 // time in which they had room. Standing is their stub's. Left is the time until their poll is sealed, whoever is awaited, and gateways is how many it has.
@@ -63,7 +52,7 @@ func (c *Core) Pause(who Voter, standing Standing, left time.Duration, gateways 
 	// A wider spread would leave a large crowd's last voters to trickle in, while the seal waits.
 	width := min(v.pause, widestSpread)
 	sooner := width
-	for range min(gateways, mostTried) {
+	for range min(gateways, p.usuallyTried(c.nowMs)) {
 		sooner = sooner * c.spread / 1024
 	}
 	pause := v.pause + width/2 - sooner
@@ -83,7 +72,14 @@ func (c *Core) Pause(who Voter, standing Standing, left time.Duration, gateways 
 // timeFor is that in which some voters should come back: faster than they have been served, or the pace could never
 // rise, but not before the unread requests are done with, or they would only be sent away again.
 func (c *Core) timeFor(voters int) time.Duration {
-	return time.Duration(voters)*time.Second/time.Duration(max(c.cfg.Returns, c.pace.perSecond*3/2)) + c.lag
+	return max(time.Duration(float64(voters)/(aheadOfPace*c.pace.estimate(c.lag))*float64(time.Second)), c.lag)
+}
+
+func (t Terms) usuallyTried(nowMs int64) int {
+	if nowMs < cmp.Or(t.EarliestMs, t.ClosesMs)-intake.V.Milliseconds() {
+		return triedFar
+	}
+	return triedNear
 }
 
 // longestPause allows for a restart, which forgets who is away. They must be

@@ -12,28 +12,36 @@ func (s *story) pause(who Voter, left time.Duration) int64 {
 	return s.now + s.Pause(who, standing, left, 1).Milliseconds()
 }
 
+// gather has so many voters come and stay, too slowly to raise the pace. At the least pace, 80 are a second's worth.
+func (s *story) gather(voters uint32) *story {
+	s.cfg.Voters = 1 << 17
+	for serial := range voters {
+		s.until(s.now + 10).hold(number(1000 + serial))
+	}
+	return s
+}
+
 func TestACrowdComesBackAtTheSameRateWhateverItsSize(t *testing.T) {
-	for _, size := range []int{20, 100, 600} {
+	for _, size := range []int{160, 800, 4800} {
 		s := usual(t)
 		s.cfg.Voters, s.full = size, true
 		back, returns := make([]int64, size), 0
 		for s.until(-200_000); s.now < 0; s.until(s.now + 100) {
-			for i := range back {
+			for i := range back[:min(size, int(s.now+200_100)/10)] {
 				if back[i] == 0 || back[i] <= s.now {
 					back[i], returns = s.pause(number(uint32(i)), time.Hour)|1, returns+1
 				}
 			}
 		}
-		if perSecond := (returns - size) / 200; perSecond < 7 || perSecond > 11 || len(s.asked) > 0 {
-			t.Errorf("of %d voters, %d came back each second, and the ledger was asked about %d; want about 10, and none", size, perSecond, len(s.asked))
+		if perSecond := (returns - size) / 200; perSecond < 56 || perSecond > 88 || len(s.asked) > 0 {
+			t.Errorf("of %d voters, %d came back each second, and the ledger was asked about %d; want about 80, and none", size, perSecond, len(s.asked))
 		}
 		s.says(uint32(size), 0)
 	}
 }
 
 func TestACrowdsLastVotersDoNotTrickleIn(t *testing.T) {
-	s := usual(t).until(-1000)
-	s.cfg.Returns = 3
+	s := usual(t).gather(30*80 - 90).until(-1000)
 	for serial := range uint32(90) {
 		s.want(s.pause(number(serial), time.Hour) <= 33_000, "each of 30 s of voters is back within 4 s of that")
 	}
@@ -41,8 +49,7 @@ func TestACrowdsLastVotersDoNotTrickleIn(t *testing.T) {
 
 // A voter asks again everywhere once one gateway has refused their ballot.
 func TestAVoterWhoAsksAgainEarlyKeepsTheirPlace(t *testing.T) {
-	s := usual(t).until(-30_000)
-	s.cfg.Returns = 3
+	s := usual(t).gather(30*80 - 90).until(-30_000)
 	for serial := range uint32(90) {
 		s.pause(number(100+serial), time.Hour)
 	}
@@ -52,15 +59,16 @@ func TestAVoterWhoAsksAgainEarlyKeepsTheirPlace(t *testing.T) {
 }
 
 func TestAPauseIsNeitherSilenceNorRoom(t *testing.T) {
-	s := usual(t).until(-1000)
-	s.cfg.Returns = 1
-	for serial := range uint32(90) {
-		s.stub(number(100 + serial))
+	const others = 3600
+	s := usual(t).until(-1000 - 10*others)
+	s.cfg.Voters = 1 << 17
+	for serial := range uint32(others) {
+		s.until(s.now + 10).stub(number(100 + serial))
 	}
 	back := s.pause(ann, time.Hour)
 	s.want(back > v, "the pause is longer than V")
-	s.until(back+w-100).says(1, 90)
-	s.until(back+w+1000).says(0, 91)
+	s.until(back+w-100).says(1, others)
+	s.until(back+w+1000).says(0, others+1)
 	s.want(s.Away() == 0, "nobody is still expected back")
 }
 
@@ -87,8 +95,7 @@ func TestAPollThatIsClearedWithRequestsUnreadSaysSo(t *testing.T) {
 
 // A restart forgets who is away, and the seal warns of one only in the last minute.
 func TestNoPauseOutlastsTheWarningOfARestart(t *testing.T) {
-	s := usual(t).until(-70_000)
-	s.cfg.Returns = 1
+	s := usual(t).gather(90 * 80).until(-70_000)
 	for serial := range uint32(90) {
 		s.want(s.pause(number(serial), time.Hour) < 0, "the voter is back by the close")
 	}
@@ -100,8 +107,7 @@ func TestNoPauseOutlastsThatWarningIfTheCloseMoves(t *testing.T) {
 		"later":   {ClosesMs: -60_000, EarliestMs: closeMs - 60_000, LatestMs: closeMs + 3_600_000},
 		"unread":  {ClosesMs: -62_000, EarliestMs: closeMs - 62_000, LatestMs: closeMs + 3_600_000},
 	} {
-		s := newStory(t, &terms).until(-61_000)
-		s.cfg.Returns = 1
+		s := newStory(t, &terms).gather(90 * 80).until(-61_000)
 		for serial := range uint32(90) {
 			s.want(s.pause(number(serial), time.Hour) < 0, "the voter is back by a close that is moved "+name)
 		}

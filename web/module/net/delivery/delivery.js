@@ -78,6 +78,7 @@ class Delivery {
   /** @type {Refusal | undefined} */
   #lastError;
   #isRetrying = false;
+  #isWatching = false;
 
   /**
    * @param {{ballot?: Uint8Array, isWithheld?: boolean, stub: Uint8Array, told?: Set<string>, voter: import("../../crypto/ballot.js").Turn, tickets: Tickets, loneVerdicts: number}} parcel
@@ -91,10 +92,21 @@ class Delivery {
     this.#network = network;
     this.#options = options;
     this.#urls = network.listing.urlsOf(route);
-    const closes = Math.round(performance.now()) + Number(route.spec.earliestCloseMs ?? route.spec.closesMs) - Date.now();
     const order = orderOf(parcel.voter.poll, parcel.voter.serial, route.stripe, this.#urls.length);
     const own = order.filter((gateway) => route.own?.includes(this.#urls[gateway]));
-    this.#policy = new Policy(order, { own, draw: newDraw(), closes, voters: Number(route.spec.maxVoters ?? 0), roundTrip: network.link.roundTrip, upload: network.link.uploadOf(parcel.ballot?.length ?? 0), isWithheld: parcel.isWithheld || !parcel.ballot });
+    this.#policy = new Policy(order, { own, draw: newDraw(), closes: this.#closes(), voters: Number(route.spec.maxVoters ?? 0), roundTrip: network.link.roundTrip, upload: network.link.uploadOf(parcel.ballot?.length ?? 0), isWithheld: parcel.isWithheld || !parcel.ballot });
+  }
+
+  /** Returns the poll's earliest close on the policy's clock, which may stop while the device sleeps. */
+  #closes() {
+    const { earliestCloseMs, closesMs } = this.#route.spec;
+    return Math.round(performance.now()) + Number(earliestCloseMs ?? closesMs) - Date.now();
+  }
+
+  /** @type {(signal: AbortSignal, report: Report) => Promise<void>} */
+  async #watchPage(signal, report) {
+    const { document } = globalThis;
+    document?.addEventListener("visibilitychange", () => document.hidden || report((now) => this.#policy.woke(now, this.#closes())), { signal });
   }
 
   /** Returns nothing if it is to be begun again, as when the poll's gateways have changed. The word of one that the keepers have dropped counts for nothing. */
@@ -114,6 +126,8 @@ class Delivery {
 
   /** @type {(now: number, driver: Driver) => number | void} */
   #step(now, driver) {
+    if (!this.#isWatching) driver.start("page", (signal, report) => this.#watchPage(signal, report));
+    this.#isWatching = true;
     const step = this.#policy.step(now);
     if (step.isDone) return driver.resolve({ verdict: step.refusal });
     if (this.#isRerouted()) return driver.resolve({});

@@ -3,6 +3,8 @@
 
 import { isRetryable } from "../../refusal.js";
 import { sooner } from "../race.js";
+import { Sending, Standing } from "./standing.js";
+import { Widening } from "./widening.js";
 
 /** Spaces the stubs at one gateway. On a perfect link it is also how long a gateway may be silent. */
 const repeatAfterMs = 1000;
@@ -18,10 +20,8 @@ const lostAfter = 4;
 const mostUnanswered = 7;
 /** The size from which voters ask for room first, near the close. That costs them a round trip. */
 const largePoll = 4096;
-/** At how many gateways a voter may wait before they are slow to try more. */
-const freelyTried = 4;
-/** Bounds the doubling of the wait before one more gateway is tried. */
-const mostLagging = 5;
+/** The time over which a crowd begins to hurry. It ends as the close comes near, so it takes none of that time. */
+const hurrySpreadMs = 4000;
 /** Bounds on a pause, which a liar may choose. */
 const [leastPauseMs, longestPauseMs] = [100, 120_000];
 /** Draws are below this prime, and each is drawStep times the last. */
@@ -36,7 +36,8 @@ export const newDraw = () => 1 + Math.floor(Math.random() * (draws - 1));
  * @typedef {{isDone: true, refusal?: Verdict} | {isDone: false, sends: Name[], hasMovedOn: boolean, wake: number}} Step
  */
 
-const newRequest = (isOpen = false, sent = -Infinity) => ({ isOpen, sent, isHeld: false, isLate: false, isPaused: false, lacksTicket: false });
+/** @type {(boundMs: number, draw: number) => number} */
+const drawn = (boundMs, draw) => Math.floor((boundMs * draw) / draws);
 
 /**
  * Makes one of the two ways to say that the poll was sealed without the ballot.
@@ -44,52 +45,22 @@ const newRequest = (isOpen = false, sent = -Infinity) => ({ isOpen, sent, isHeld
  */
 const gistOf = ({ reason }) => (reason === "NotCounted" ? "TooLate" : reason);
 
-/** @param {{isOpen: boolean, isHeld: boolean}} request */
-const isUnread = (request) => request.isOpen && !request.isHeld;
-
-class Gateway {
-  upload = newRequest();
-  stub = newRequest();
-  uploads = 0;
-  /** The stubs since it last gave room or a pause, or held anything. */
-  unanswered = 0;
-  /** The requests that have broken since then. */
-  breaks = 0;
-  hasRoom = false;
-  /** The latest that it gave. */
-  pause = 0;
-  /** Its own word that it cannot reach the ledger. */
-  isOutOfTouch = false;
-  /** It has refused for good, or lied. */
-  isOut = false;
-  silentAt = -Infinity;
-  stubAt = -Infinity;
-
-  /** @param {number} now */
-  isAlive(now) {
-    return now < this.silentAt;
-  }
-}
-
 /** Tell it what comes of each request, and take a step at first, after each such event, and when the last step says. */
 export class Policy {
   #gateways;
-  #untried;
+  #widening;
   #own;
-  /** @type {number[]} */
-  #tried = [];
   #delay;
   #silence;
   #nearAt;
   #isLarge;
   #isWithheld;
   #draw;
-  /** @type {Gateway | undefined} The one whose upload is being waited for. */
+  /** @type {Standing | undefined} The one whose upload is being waited for. */
   #current;
   #wait = leastWaitMs;
   #moveAt = -Infinity;
   #heardAt = -Infinity;
-  #triedAt = -Infinity;
   #refusedAt = -Infinity;
   /** When all pauses have ended. */
   #backAt = -Infinity;
@@ -101,18 +72,18 @@ export class Policy {
    * @param {number[]} order has the poll's gateways as this voter tries them
    * @param {{closes: number, voters: number, roundTrip: number, upload: number, own?: number[], isWithheld?: boolean, draw?: number}} terms The first two are the poll's earliest close, and the most that it can count.
    * Own has the gateways that its organiser named, which are one witness between them while any is left. Of a ballot that is withheld, only stubs are sent.
-   * Draw spreads the waits after broken connections. With 0 there are none.
+   * Draw spreads the waits after broken connections, and the moments at which voters begin to hurry. With 0 neither is.
    */
   constructor(order, { closes, voters, roundTrip, upload, own = [], isWithheld = false, draw = 0 }) {
     this.#draw = draw;
     this.#isWithheld = isWithheld;
     this.#own = own;
-    this.#gateways = order.map(() => new Gateway());
-    this.#untried = [...order];
+    this.#gateways = order.map(() => new Standing());
     this.#delay = 2 * Math.min(roundTrip, longestDelayMs) + Math.min(upload, longestDelayMs);
     this.#silence = repeatAfterMs + this.#delay;
     this.#nearAt = closes - nearMs;
     this.#isLarge = voters > largePoll;
+    this.#widening = new Widening(this.#gateways, { order, own, silence: this.#silence, hurryAt: this.#nearAt - drawn(hurrySpreadMs, draw) });
   }
 
   /** @param {Name} name */
@@ -125,7 +96,8 @@ export class Policy {
   held(name, now) {
     const { gateway, request } = this.#find(name);
     if (!request.isOpen) return;
-    [request.isHeld, gateway.hasRoom, gateway.unanswered, gateway.breaks] = [true, false, 0, 0];
+    [request.isHeld, gateway.hasRoom] = [true, false];
+    gateway.answered();
     this.#hear(now);
     gateway.stubAt = gateway.silentAt = now + this.#silence;
   }
@@ -138,7 +110,7 @@ export class Policy {
     const { gateway, request } = this.#find(name);
     if (!request.isOpen) return;
     this.held(name, now);
-    [request.isLate, this.#nearAt] = [true, now];
+    [request.isLate, this.#nearAt, this.#widening.hurryAt] = [true, now, now];
     if (gateway === this.#current && !name.isStub) this.#current = undefined;
   }
 
@@ -158,7 +130,8 @@ export class Policy {
   room(name, now) {
     const { gateway } = this.#find(name);
     if (!gateway.stub.isOpen) return;
-    [gateway.hasRoom, gateway.isOutOfTouch, gateway.unanswered, gateway.breaks] = [true, false, 0, 0];
+    [gateway.hasRoom, gateway.isOutOfTouch] = [true, false];
+    gateway.answered();
     this.#end(gateway, gateway.stub);
     this.#hear(now);
     gateway.silentAt = now + repeatAfterMs + this.#silence; // it has nothing to answer until the next stub
@@ -172,7 +145,9 @@ export class Policy {
     const { gateway } = this.#find(name);
     if (!gateway.stub.isOpen) return;
     gateway.pause = Math.min(Math.max(pauseMs, leastPauseMs), longestPauseMs);
-    [gateway.stub.isOpen, gateway.stub.isPaused, gateway.hasRoom, gateway.isOutOfTouch, gateway.unanswered, gateway.breaks] = [false, true, false, false, 0, 0];
+    [gateway.stub.isOpen, gateway.stub.isPaused, gateway.hasRoom, gateway.isOutOfTouch] = [false, true, false, false];
+    gateway.answered();
+    gateway.answers = this.#isLarge; // a small poll has its own share of room, so no crowd explains a long wait
     [gateway.stubAt, gateway.silentAt] = [now + gateway.pause, now + gateway.pause + this.#silence];
     this.#hear(gateway.stubAt);
     this.#backAt = Math.max(this.#backAt, gateway.stubAt);
@@ -186,12 +161,23 @@ export class Policy {
   /**
    * Spaces the stubs at a gateway that keeps failing, but only in a crowd, which would otherwise all be there in its first second back.
    * That takes its own word or two others', and begins only after the 3 s for which a voter may be awaited.
-   * @type {(gateway: Gateway, request: ReturnType<typeof newRequest>) => void}
+   * @type {(gateway: Standing, request: Sending) => void}
    */
   #end(gateway, request) {
     request.isOpen = false;
-    const crowd = Math.max(gateway.pause, this.#crowd());
+    const crowd = Math.max(gateway.pause, this.#widening.crowd());
     if (!gateway.stub.isOpen) gateway.stubAt = gateway.stub.sent + Math.max(repeatAfterMs, Math.min(crowd, repeatAfterMs * 2 ** (gateway.unanswered - 3)));
+  }
+
+  /**
+   * The page may have been asleep, with its clock stopped and its connections dead. Its gateways may be about to give the voter up.
+   * @param {number} now
+   * @param {number} closes is the earliest close, by the clock as it is now
+   */
+  woke(now, closes) {
+    this.#nearAt = Math.min(this.#nearAt, closes - nearMs);
+    this.#widening.hurryAt = Math.min(this.#widening.hurryAt, this.#nearAt);
+    for (const number of this.#widening.tried) [this.#gateways[number].stub.isOpen, this.#gateways[number].stubAt] = [false, now];
   }
 
   /** @type {(name: Name, now: number) => void} */
@@ -205,25 +191,25 @@ export class Policy {
   /**
    * Keeps a crowd that a gateway has turned away from dialling again all at once. A small poll's
    * voters are no crowd, and near the close there is no time to spare, so those wait for a second at most.
-   * @type {(gateway: Gateway, now: number) => void}
+   * @type {(gateway: Standing, now: number) => void}
    */
   #backOff(gateway, now) {
     const bound = Math.max(repeatAfterMs, this.#isLarge ? Math.min(repeatAfterMs * 2 ** gateway.breaks, longestWaitMs, this.#nearAt - now) : 0);
     [gateway.breaks, this.#draw] = [Math.min(gateway.breaks + 1, mostUnanswered), (this.#draw * drawStep) % draws];
-    const wait = Math.floor((bound * this.#draw) / draws);
+    const wait = drawn(bound, this.#draw);
     if (wait > 0) gateway.stubAt = Math.max(gateway.stubAt, now + wait);
   }
 
   /**
    * Ends an open request that has come to nothing.
-   * @type {(gateway: Gateway, request: ReturnType<typeof newRequest>, now: number) => void}
+   * @type {(gateway: Standing, request: Sending, now: number) => void}
    */
   #fail(gateway, request, now) {
     request.isOpen = false;
     if (gateway.stub.isPaused) return; // it has said when to come back
     this.#end(gateway, request);
     gateway.hasRoom = false;
-    if (!gateway.upload.isOpen) gateway.silentAt = now; // a stub's bad luck is no reason to leave an upload
+    if (!gateway.upload.isOpen) [gateway.silentAt, gateway.hasFailed] = [now, true]; // a stub's bad luck is no reason to leave an upload
   }
 
   /** @type {(name: Name, now: number, reason: string) => void} */
@@ -233,7 +219,11 @@ export class Policy {
     this.#hear(now);
     // Its crowd is too large even to be given pauses.
     if (name.isStub && reason === "Overloaded") gateway.pause = Math.max(gateway.pause, longestWaitMs);
-    if (isRetryable(reason)) return this.#fail(gateway, request, now);
+    if (isRetryable(reason)) {
+      this.#fail(gateway, request, now);
+      gateway.hasFailed &&= name.isStub || reason !== "Overloaded"; // an upload that found no room has only been told to send the stub
+      return;
+    }
     this.lied(name);
     this.#refusedAt = now;
     this.#refusals.push({ gateway: name.gateway, reason });
@@ -244,23 +234,25 @@ export class Policy {
 
   /** @param {Name} name */
   lied({ gateway }) {
-    Object.assign(this.#gateways[gateway], new Gateway(), { isOut: true });
+    Object.assign(this.#gateways[gateway], new Standing(), { isOut: true });
   }
 
   /** @type {(now: number) => Step} */
   step(now) {
     const uploads = [];
-    if (this.#tried.length === 0) {
+    if (this.#widening.tried.length === 0) {
       this.#tryNext(now);
       this.#moveAt = now + this.#wait + this.#delay;
       // The usual ballot takes one request. But where a crowd may be racing the close, no upload must be in a stub's way.
-      if (!this.#isWithheld && (now < this.#nearAt || !this.#isLarge)) uploads.push(this.#upload(this.#tried[0], now));
-      if (now >= this.#nearAt) this.#gateways[this.#tried[0]].stubAt = now;
+      if (!this.#isWithheld && (now < this.#nearAt || !this.#isLarge)) uploads.push(this.#upload(this.#widening.tried[0], now));
+      if (now >= this.#nearAt) this.#gateways[this.#widening.tried[0]].stubAt = now;
     }
+    // One whom the timer has held back goes on as quickly as a newcomer would.
+    if (this.#widening.hurry(now)) [this.#wait, this.#moveAt] = [leastWaitMs, now];
     const hasMovedOn = this.#moveOn(now);
     const best = this.#best(now);
     if (best !== undefined && (!this.#current || (this.#current.isOutOfTouch && !this.#gateways[best].isOutOfTouch))) uploads.push(this.#upload(best, now));
-    while (this.#lacksGateways(now) && this.#tryNext(now));
+    while (this.#wantsGateway(now) && this.#tryNext(now));
     const sends = [...this.#stubs(now), ...uploads]; // on a slow link, the small ones must not wait
     return this.#verdict(now) ?? { isDone: false, sends, hasMovedOn, wake: this.#wake(now) };
   }
@@ -284,36 +276,34 @@ export class Policy {
    * @param {number} now
    */
   #tryNext(now) {
-    const next = this.#agreed() || now < this.#widenAt(now) ? undefined : this.#untried.shift();
-    if (next === undefined) return false;
-    this.#tried.push(next);
-    this.#triedAt = now;
+    const next = !this.#agreed() && now >= this.#widenAt(now) && this.#widening.next(now);
+    if (!next) return false;
     this.#hear(now);
-    Object.assign(this.#gateways[next], { stubAt: now, silentAt: now + this.#silence });
+    [next.stubAt, next.silentAt] = [now, now + this.#silence];
     return true;
   }
 
   /** @param {number} now */
-  #lacksGateways(now) {
-    return this.#gateways.filter((gateway) => gateway.isAlive(now) && !gateway.isOutOfTouch).length < (now >= this.#nearAt ? 2 : 1);
+  #wantsGateway(now) {
+    const alive = this.#gateways.filter((gateway) => gateway.isAlive(now) && !gateway.isOutOfTouch).length;
+    return alive < (now >= this.#nearAt ? 2 : 1) || (this.#widening.isTimed() && this.#refusals.length === 0);
   }
 
   /** @type {(now: number) => Name[]} */
   #stubs(now) {
     const sends = [];
-    const holdsBack = this.#lagging(now) > 0 && !this.#isLarge && this.#untried.length > 0;
-    for (const number of this.#tried) {
+    for (const number of this.#widening.tried) {
       const gateway = this.#gateways[number];
       for (const request of [gateway.upload, gateway.stub]) {
         if (request.isLate && request.lacksTicket) [request.isOpen, request.isLate, gateway.stubAt] = [false, false, now];
       }
-      if (gateway.isOut || now < gateway.stubAt || (holdsBack && isUnread(gateway.stub))) continue;
+      if (gateway.isOut || now < this.#widening.stubDue(gateway)) continue;
       gateway.unanswered = Math.min(gateway.unanswered + 1, mostUnanswered);
       // A gateway that is slow must not get more stubs for it. Only one that had room a moment ago is soon asked again.
       const silences = 4 ** Math.min(gateway.unanswered + (gateway.hasRoom ? -1 : 3 * Number(this.#isLarge)), 3);
       // One that answered the last stub awaits the voter for 3 s, and the crowd that it spoke of holds the seal for about a pause.
       const latest = gateway.stub.isHeld ? Math.max(repeatAfterMs + this.#silence, gateway.pause) : Infinity;
-      [gateway.stub, gateway.stubAt] = [newRequest(true, now), now + Math.min(silences * this.#silence, latest)];
+      [gateway.stub, gateway.stubAt] = [new Sending(true, now), now + Math.min(silences * this.#silence, latest)];
       sends.push({ gateway: number, isStub: true });
     }
     return sends;
@@ -327,7 +317,7 @@ export class Policy {
     if (this.#isWithheld) return undefined;
     // An upload with no answer may still be on its way, sharing a slow link with all the others.
     const patience = lostAfter * this.#uploads * this.#silence;
-    const ready = this.#tried.filter((number) => {
+    const ready = this.#widening.tried.filter((number) => {
       const gateway = this.#gateways[number];
       const isOnItsWay = gateway.upload.isOpen && !gateway.upload.isHeld && now < gateway.upload.sent + patience;
       return gateway.hasRoom && gateway.isAlive(now) && !isOnItsWay && !(this.#agreed() && now >= this.#awaitedUntil());
@@ -338,7 +328,7 @@ export class Policy {
 
   /** @type {(number: number, now: number) => Name} */
   #upload(number, now) {
-    const gateway = Object.assign(this.#gateways[number], { upload: newRequest(true, now), hasRoom: false, silentAt: now + this.#silence, stubAt: now + repeatAfterMs });
+    const gateway = Object.assign(this.#gateways[number], { upload: new Sending(true, now), hasRoom: false, silentAt: now + this.#silence, stubAt: now + repeatAfterMs });
     gateway.uploads++;
     this.#uploads++;
     [this.#current, this.#moveAt] = [gateway, now + this.#wait + this.#delay];
@@ -357,34 +347,12 @@ export class Policy {
     return { isDone: true, refusal: first && { ...first, isLone: this.#gateways.length > 1 } };
   }
 
-  /** Returns the longest pause that two gateways have given. */
-  #crowd() {
-    return this.#gateways.map(({ pause }) => pause).sort((a, b) => b - a)[1] ?? 0;
-  }
-
   /**
-   * Returns the soonest that one more gateway may be tried. A slow network looks like many failed
-   * gateways, and if each voter of a crowd went on to them all, it would never be quick again.
+   * A refusal is soon believed, unless another gateway is heard.
    * @param {number} now
    */
   #widenAt(now) {
-    const engaged = this.#gateways.filter((g) => g.isAlive(now) || g.stub.isOpen || g.upload.isOpen || g.pause > 0).length;
-    if (this.#untried.length === 0 || this.#refusals.length > 0) return -Infinity;
-    // Four liars, who can invent a crowd, so gain no more than the longest wait.
-    const crowded = engaged < freelyTried ? 0 : (engaged - 2) * Math.max(this.#silence, Math.min(this.#crowd(), longestWaitMs / 2));
-    const lagging = this.#lagging(now);
-    const wait = Math.max(crowded, lagging > 0 ? this.#silence * 2 ** Math.min(lagging, mostLagging) : 0);
-    return wait > 0 ? this.#triedAt + wait : -Infinity;
-  }
-
-  /**
-   * Is above zero, and grows, once so many gateways have left requests unanswered that all are most likely behind.
-   * @param {number} now
-   */
-  #lagging(now) {
-    const unread = this.#gateways.filter((g) => isUnread(g.upload) || isUnread(g.stub)).length;
-    if (now >= this.#nearAt || unread < 2) return 0;
-    return this.#isLarge ? unread : Math.max(0, unread - freelyTried);
+    return this.#refusals.length > 0 ? -Infinity : this.#widening.nextAt(now);
   }
 
   #awaitedUntil() {
@@ -405,6 +373,7 @@ export class Policy {
 
   /** @param {number} now */
   #wake(now) {
-    return sooner(now, this.#moveAt, this.#nearAt, this.#widenAt(now), this.#hopeEnds(), this.#awaitedUntil(), ...this.#gateways.flatMap(({ silentAt, stubAt }) => [silentAt, stubAt]));
+    const ofGateways = this.#gateways.flatMap((gateway) => [gateway.silentAt, this.#widening.stubDue(gateway)]);
+    return sooner(now, this.#moveAt, this.#nearAt, this.#widening.hurryAt, this.#widenAt(now), this.#hopeEnds(), this.#awaitedUntil(), ...ofGateways);
   }
 }

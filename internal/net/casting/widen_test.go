@@ -1,0 +1,68 @@
+package casting
+
+import (
+	"slices"
+	"testing"
+)
+
+// reached returns when each of some gateways, which all behave alike, was first sent anything.
+func reached(v vector, all conduct, gateways int) (times []int) {
+	v.play(slices.Repeat([]conduct{all}, gateways))
+	for _, turn := range v.Turns {
+		for slices.Contains(turn.Stubs, len(times)) || slices.Contains(turn.Uploads, len(times)) {
+			times = append(times, turn.At)
+		}
+	}
+	return times
+}
+
+// So the timer takes none of the last 30 s, in which a voter must get past any gateways that fail them.
+func TestOneWhoCameEarlyReachesEachGatewayNoLaterThanOneWhoCameAsTheCloseCameNear(t *testing.T) {
+	for name, fault := range map[string]conduct{"hung": hung, "feigning": feigns, "swallowing": swallows, "out of touch": cutOff, "teasing": teases} {
+		for _, voters := range []int{100, 5000} {
+			newcomer := reached(vector{Closes: 30_000, Voters: voters}, fault, 12)
+			newcomer = slices.DeleteFunc(newcomer, func(ms int) bool { return ms >= 30_000 })
+			for early := 5000; early < 200_000; early += early/2 + 137 {
+				got := reached(vector{Closes: early + 30_000, Voters: voters, Draw: early % Draws}, fault, 12)
+				for i, ms := range newcomer {
+					if i >= len(got) || got[i] > early+ms || got[i] >= early+30_000 {
+						t.Errorf("%s, %d voters, %d ms early: reached at %v, and a newcomer at %v", name, voters, early, got, newcomer)
+						break
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAVoterWhoseGatewaysAnswerTriesOneMoreEveryTwoMinutes(t *testing.T) {
+	for name, all := range map[string]conduct{"pauses": pausesUntil(horizon, 7000), "signs of life": swallows} {
+		if got := reached(vector{Closes: far, Voters: 5000}, all, 8); len(got) != 4 || got[2]-got[1] != 120_000 || got[3]-got[2] != 120_000 {
+			t.Errorf("with %s, gateways are reached at %v", name, got)
+		}
+	}
+}
+
+func TestAnOutageOfTheLedgerAddsGatewaysOnlyByTheTimer(t *testing.T) {
+	if got := reached(vector{Closes: far, Voters: 5000}, cutOff, 4); !slices.Equal(got, []int{0, 10, 30_010, 60_010}) {
+		t.Errorf("gateways are reached at %v", got)
+	}
+}
+
+func TestOnlyTheFirstGatewayIsLeftForWantOfAConnection(t *testing.T) {
+	if got := reached(vector{Closes: far}, switchedOff, 3); !slices.Equal(got, []int{0, 250, 30_250}) {
+		t.Errorf("gateways are reached at %v", got)
+	}
+}
+
+func TestThoseWhoStillWaitDoNotAllHurryAtOnce(t *testing.T) {
+	inSecond := map[int]int{}
+	for draw := 1; draw < Draws; draw++ {
+		inSecond[reached(vector{Closes: 90_000, Voters: 5000, Draw: draw}, feigns, 3)[2]/1000]++
+	}
+	for second, voters := range inSecond {
+		if second >= 60 || voters > Draws/3 {
+			t.Errorf("%d of %d voters try a third gateway in second %d of 90", voters, Draws-1, second)
+		}
+	}
+}

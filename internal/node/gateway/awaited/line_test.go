@@ -1,0 +1,168 @@
+package awaited_test
+
+// Whole crowds at real cores and queues, whose gateways' processors fall short. Times are the model's, so they never vary.
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+	"github.com/quorumglass/quorumglass/internal/lab/crowd"
+)
+
+const second = time.Second
+
+// surge is a poll whose voters all come in its last seconds.
+func surge(voters int, perSecond float64) []crowd.Poll {
+	return []crowd.Poll{{Voters: voters, PerSecond: perSecond, Closes: time.Duration(float64(voters)/perSecond*float64(second)) + second}}
+}
+
+// usualSurge has four gateways of a core each, and boxes that take 800 ballots a second.
+func usualSurge(changes ...func(*crowd.Case)) crowd.Case {
+	c := crowd.Case{Polls: surge(16384, 2500), Gateways: 4, Costs: crowd.Apart, Boxes: crowd.Dip(800, 0, 0, 0), Lasts: 5 * time.Minute}
+	for _, change := range changes {
+		change(&c)
+	}
+	return c
+}
+
+func wantAllCounted(t *testing.T, o crowd.Outcome) {
+	t.Helper()
+	t.Logf("sealed after %.0f s, with %.1f stubs and %.1f uploads at %.1f gateways for each voter",
+		o.Sealed.Seconds(), float64(o.Stubs)/float64(o.Came), float64(o.Uploads)/float64(o.Came), float64(o.Tried)/float64(o.Came))
+	if o.Sealed == 0 || o.Waiting > 0 || o.Warns {
+		t.Errorf("it is sealed at %v, without %d of %d voters, and warns: %v", o.Sealed, o.Waiting, o.Came, o.Warns)
+	}
+}
+
+// journal/pace-of-pauses.md has what each case took under version 3.1's pace.
+func TestACrowdDrainsAndNobodyIsLost(t *testing.T) {
+	onTwoCores := func(c *crowd.Case) { c.Costs, c.Boxes = crowd.Shared.Times(2), nil }
+	for _, test := range []struct {
+		name   string
+		change func(*crowd.Case)
+		within time.Duration
+	}{
+		{"shared cores", func(c *crowd.Case) { onTwoCores(c); c.Costs.Handshake = 0 }, 60 * second},
+		{"shared cores, with handshakes", onTwoCores, 80 * second},
+		{"and twice as fast", func(c *crowd.Case) { onTwoCores(c); c.Polls = surge(16384, 5000) }, 80 * second},
+		{"gateways apart", func(*crowd.Case) {}, 36 * second},
+		{"boxes stall for 11 s", func(c *crowd.Case) { c.Boxes = crowd.Dip(800, 0, 3*second, 14*second) }, 40 * second},
+		{"boxes stall for 45 s", func(c *crowd.Case) { c.Boxes = crowd.Dip(800, 0, 10*second, 55*second) }, 78 * second},
+		{"boxes run at a fifth for 20 s", func(c *crowd.Case) { c.Boxes = crowd.Dip(800, 0.2, 0, 20*second) }, 45 * second},
+		{"gateways stall for 11 s", func(c *crowd.Case) { c.Conduct = crowd.All(crowd.Stalled, 3*second, 14*second) }, 50 * second},
+		{"boxes are four times slower", func(c *crowd.Case) { c.Boxes = crowd.Dip(200, 0, 0, 0) }, 92 * second},
+		{"all is four times larger", func(c *crowd.Case) {
+			c.Polls, c.Costs, c.Boxes = surge(65536, 10000), crowd.Apart.Times(0.25), crowd.Dip(3200, 0, 0, 0)
+		}, 40 * second},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			o := usualSurge(test.change).Play()[0]
+			if wantAllCounted(t, o); o.Sealed > test.within {
+				t.Errorf("the seal comes after %v; want %v at most", o.Sealed, test.within)
+			}
+		})
+	}
+}
+
+// Most are counted after the close, so their tickets are needed.
+func TestVotersAreCountedThoughGatewaysFailThemDuringAPause(t *testing.T) {
+	for name, fault := range map[string]struct {
+		gateways    int
+		conduct     crowd.Conduct
+		from, until time.Duration
+	}{
+		"one dies":            {1, crowd.Dead, 8 * second, time.Hour},
+		"one restarts":        {1, crowd.Dead, 8 * second, 10 * second},
+		"one begins to lie":   {1, crowd.Feigning, 8 * second, time.Hour},
+		"two feign a crowd":   {2, crowd.Feigning, 0, time.Hour},
+		"all lose the ledger": {4, crowd.OutOfTouch, 3 * second, 14 * second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			wantAllCounted(t, usualSurge(func(c *crowd.Case) {
+				c.Polls[0].Closes += 2 * second // one who begins at two liars needs that long to reach a third
+				c.Conduct = func(gateway int, now time.Duration) crowd.Conduct {
+					if gateway < fault.gateways {
+						return crowd.All(fault.conduct, fault.from, fault.until)(gateway, now)
+					}
+					return crowd.Sound
+				}
+			}).Play()[0])
+		})
+	}
+}
+
+// It cannot tell who was still opening the poll meanwhile, so the result must warn.
+func TestAGatewayThatStallsOverTheCloseLosesNobody(t *testing.T) {
+	t.Parallel()
+	o := usualSurge(func(c *crowd.Case) {
+		c.Conduct = func(gateway int, now time.Duration) crowd.Conduct {
+			if gateway == 0 && 3*second <= now && now < 48*second {
+				return crowd.Stalled
+			}
+			return crowd.Sound
+		}
+	}).Play()[0]
+	if o.Sealed == 0 || o.Waiting > 0 || !o.Warns {
+		t.Errorf("it is sealed at %v without %d voters, and warns: %v", o.Sealed, o.Waiting, o.Warns)
+	}
+}
+
+func TestTheLeadersDeathInASurgeAddsGatewaysOnlyByTheTimer(t *testing.T) {
+	t.Parallel()
+	o := usualSurge(func(c *crowd.Case) {
+		c.Gateways, c.Polls[0].Closes, c.Lasts, c.Conduct = 16, time.Hour, 60*second, crowd.All(crowd.OutOfTouch, 3*second, 14*second)
+	}).Play()[0]
+	if most := 2 + int(o.LongestWait/(30*second)); o.Waiting > 0 || o.MostTried > most {
+		t.Errorf("%d voters still wait, and one tried %d gateways in %v", o.Waiting, o.MostTried, o.LongestWait)
+	}
+}
+
+func TestATabThatOversleepsIsCountedOrElseTheResultWarns(t *testing.T) {
+	t.Parallel()
+	sleeping := func(long time.Duration) crowd.Outcome {
+		return usualSurge(func(c *crowd.Case) {
+			c.Polls[0].Sleep = func(serial int) time.Duration {
+				if serial >= 1000 && serial < 1100 {
+					return long
+				}
+				return 0
+			}
+		}).Play()[0]
+	}
+	wantAllCounted(t, sleeping(10*second))
+	if o := sleeping(time.Hour); o.Sealed == 0 || o.Waiting == 0 || o.Waiting > 100 || !o.Warns {
+		t.Errorf("with 100 tabs that never wake, it is sealed at %v without %d voters, and warns: %v", o.Sealed, o.Waiting, o.Warns)
+	}
+}
+
+// These gateways can read all that comes, and the boxes can take a third of it.
+func TestSmallPollsKeepTheirShareOfRoomBesideAHotOne(t *testing.T) {
+	t.Parallel()
+	playSmallPolls(t, crowd.Apart.Times(0.25))
+}
+
+// These cannot. Which poll a connection is for is not known until it has been read.
+func TestBugSmallPollsWaitBehindAHotOnesHandshakes(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	playSmallPolls(t, crowd.Apart)
+}
+
+func playSmallPolls(t *testing.T, costs crowd.Costs) {
+	outcomes := usualSurge(func(c *crowd.Case) {
+		c.Costs = costs
+		for i := range 20 {
+			c.Polls = append(c.Polls, crowd.Poll{Voters: 100, PerSecond: 4, Closes: time.Duration(5+2*i) * second})
+		}
+	}).Play()
+	for id, o := range outcomes[1:] {
+		if o.Sealed == 0 || o.Waiting > 0 || o.Warns || o.LongestWait >= 5*second {
+			t.Errorf("small poll %d: %d voters are lost, one waited %v, and it warns: %v", id, o.Waiting, o.LongestWait, o.Warns)
+		}
+	}
+	wantAllCounted(t, outcomes[0])
+}
