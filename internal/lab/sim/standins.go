@@ -88,7 +88,7 @@ func public(key ed25519.PrivateKey) []byte   { return key.Public().(ed25519.Publ
 
 func found(size workload.Network, leastWindow time.Duration) *network {
 	g := genesis.New("simulation", profile.String())
-	g.Edition = genesis.NewEdition
+	g.Edition = genesis.ServiceEdition // the stand-ins carry no work, which edition 5 needs
 	g.Signers, g.MinStake, g.MinWindowMs = size.Quorum(), 1, max(leastWindow.Milliseconds(), 1)
 	g.Accounts = []genesis.Account{{Key: requester, Balance: funds}, {Key: registrar, Balance: funds}}
 	n := &network{genesis: g}

@@ -76,6 +76,7 @@ func playBoxed(t *testing.T, seed uint64) (jobs []*api.Job) {
 	if seed%2 == 1 {
 		for edition := uint32(rules.FourthEdition); edition <= rules.LatestBegun; edition++ {
 			p.must(beginEdition(edition))
+			p.shardsAreSilent = seed%4 == 1
 			for range 300 {
 				p.step()
 			}

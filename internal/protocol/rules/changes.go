@@ -177,7 +177,7 @@ func (s *State) counters() *rulespb.Counters {
 	counters := &rulespb.Counters{Jobs: s.jobCount, Leaves: s.leafCount, Burnt: s.burnt, Bookings: s.bookings, Edition: s.edition}
 	counters.SecondEditionMs, counters.Bundles = s.secondEditionMs, s.trailingBundles
 	counters.JobsBeforeFourth, counters.FourthEditionMs = s.jobsBeforeFourth, s.fourthEditionMs
-	counters.FifthEditionLeaf = s.fifthEditionLeaf
+	counters.FifthEditionLeaf, counters.FifthEditionMs = s.fifthEditionLeaf, s.fifthEditionMs
 	for _, j := range slices.SortedFunc(maps.Values(s.losing), byDeadline) {
 		if j.lostMs != 0 {
 			counters.Losses = append(counters.Losses, &rulespb.Counters_Loss{Job: j.record.Id, Ms: j.lostMs})

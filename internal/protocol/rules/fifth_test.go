@@ -178,9 +178,8 @@ func TestOneEntrySealsAtMostTwoThousandPolls(t *testing.T) {
 	for id := uint64(1); id <= 2001; id++ {
 		apply(w.request("alice", spec))
 		apply(draw(id))
-		for _, member := range state.Job(id).Drawn.Committee[:2] {
-			apply(w.deal(member.Operator, id, 0))
-		}
+		committee := state.Job(id).Drawn.Committee
+		apply(w.workFor(state.Job, w.deal(committee[0].Operator, id, 0), w.deal(committee[1].Operator, id, 0)))
 	}
 	for ; w.now.UnixMilli() < spec.ClosesMs; w.now = w.now.Add(time.Second) {
 		apply(w.beat("a", 1))
@@ -255,6 +254,37 @@ func TestAGatewayThatGaveAVoterUpIsStillAWitness(t *testing.T) {
 		}
 		if waitedMs := w.disk.job(id).Sealed.TimeMs - spec.ClosesMs; (waitedMs == 0) != agrees {
 			t.Errorf("the seal waited %d ms; that c found b dead too is %v", waitedMs, agrees)
+		}
+	}
+}
+
+// Gateway b loses the ledger 40 s before the close and goes on giving tickets, and a lies that its URL is dead.
+// A ballot is owed only while some gateway is neither cut off nor lying. Here that is c, if the network has it.
+func TestOneSoundGatewayKeepsALiarFromSealingEarly(t *testing.T) {
+	for _, gateways := range [][]string{{"a", "b", "c"}, {"a", "b"}} {
+		g := boxedGenesis()
+		g.Edition, g.Gateways = rules.FifthEdition, networkGateways(gateways...)
+		w, spec := boxedWorld(t, g), (&commands{now: epoch}).specV3()
+		spec.ClosesMs, spec.DecryptWindowMs = spec.ClosesMs+60_000, time.Hour.Milliseconds()
+		id := w.keyed(spec)
+		w.must(w.bundle("a", rowOf(id, 0, 0), rowOf(id, 1, 0)))
+		for w.disk.job(id).Sealed == nil {
+			w.now = w.now.Add(time.Second)
+			for _, gateway := range gateways {
+				command := w.beat(gateway, 1)
+				beat := command.GetBeats().Beats[0]
+				if beat.Service = (&api.Service{SinceMs: 1, UntilMs: beat.TimeMs}); gateway == "a" {
+					beat.Service.Breaks = []*api.Service_Break{{Gateway: keyOf("b"), FromMs: 1, UntilMs: beat.TimeMs}}
+				}
+				if gateway != "b" || beat.TimeMs < spec.ClosesMs-40_000 {
+					w.must(command)
+				}
+			}
+		}
+		sealed, owed := w.disk.job(id).Sealed, records.Doubt(spec)*time.Duration(len(gateways)-2)
+		namesB := slices.ContainsFunc(sealed.Troubles, func(t *api.Trouble) bool { return nameOf(t.Gateway) == "b" && t.Absent })
+		if waited := time.Duration(sealed.TimeMs-spec.ClosesMs) * time.Millisecond; waited != owed || !sealed.Warns() || !namesB {
+			t.Errorf("with gateways %v the seal waited %v, not %v, and has %v", gateways, waited, owed, sealed.Troubles)
 		}
 	}
 }

@@ -68,7 +68,7 @@ func Restore(g *genesis.Genesis, saved Saved) (*State, error) {
 	s.edition, s.bookings, s.amended = saved.Counters.Edition, saved.Counters.Bookings, saved.Amended
 	s.secondEditionMs, s.trailingBundles = saved.Counters.SecondEditionMs, saved.Counters.Bundles
 	s.jobsBeforeFourth, s.fourthEditionMs = saved.Counters.JobsBeforeFourth, saved.Counters.FourthEditionMs
-	s.fifthEditionLeaf = saved.Counters.FifthEditionLeaf
+	s.fifthEditionLeaf, s.fifthEditionMs = saved.Counters.FifthEditionLeaf, saved.Counters.FifthEditionMs
 	if err := s.Halted(); err != nil {
 		return nil, err
 	}

@@ -1,7 +1,6 @@
 package rules
 
-// From edition 5 the rules take dealings and shares on the word of Q boxes of their job's shard.
-// No node sends such a command yet, so attested ones are still taken too: see journal/edition-5.md.
+// From edition 5 the rules take dealings and shares on the word of Q boxes of their job's shard, and in no other way.
 
 import (
 	"bytes"
@@ -16,6 +15,23 @@ import (
 
 // workedStepMs is how far a shard's time of service must move to be stored again. Work comes every 10 ms.
 const workedStepMs = 500
+
+var errNotCarried = api.Refuse(api.Reason_REASON_UNAVAILABLE, "from edition %d, dealings and shares go through their poll's boxes; send it again", FifthEdition)
+
+// planLoneWrite is [State.planWrite] for a command of its own. Work that was attested as the edition began is refused for
+// now, and its member then sends it again. [State.Check] lets the bare write through, so that a replica can ask before it relays it.
+func (s *State) planLoneWrite(w *rulespb.Write, stored Stored, now int64) (plan, error) {
+	p, err := s.planWrite(w, stored, now)
+	switch {
+	case s.edition < FifthEdition || p.commit == nil || !isWork(w.Write):
+		return p, err
+	case len(w.Attestations) > 0:
+		return plan{}, errNotCarried
+	}
+	return plan{commit: func() error { return errNotCarried }}, nil
+}
+
+func isWork(w *api.Write) bool { return w.GetDeal() != nil || w.GetGiveShare() != nil }
 
 // planWork gives each piece and each result its own verdict, and leaves nothing pending.
 func (s *State) planWork(command *rulespb.Work, now int64) (plan, error) {
@@ -59,8 +75,7 @@ func (s *State) takePieces(command *rulespb.Work) {
 func (s *State) planPiece(command *rulespb.Work, piece *api.Work_Piece, w *rulespb.Write) (plan, *api.Worked_Piece, error) {
 	const unproved = api.Reason_REASON_BAD_CERTIFICATE
 	id, _ := records.ContributionJob(w.GetWrite())
-	isDealing := w.GetWrite().GetDeal() != nil
-	if !isDealing && w.GetWrite().GetGiveShare() == nil {
+	if !isWork(w.GetWrite()) {
 		return plan{}, nil, api.Refuse(api.Reason_REASON_MALFORMED, "a piece is a dealing or a share")
 	}
 	j, err := s.find(id)
@@ -71,7 +86,7 @@ func (s *State) planPiece(command *rulespb.Work, piece *api.Work_Piece, w *rules
 		Job: id, Member: uint32(j.record.MemberNumber(w.Signer)), Hash: records.AttachmentHash(w.Write),
 		Kind: api.Worked_KIND_SHARE, Lasting: records.Wide(j.params),
 	}
-	if isDealing {
+	if w.Write.GetDeal() != nil {
 		named.Kind, named.Lasting = api.Worked_KIND_DEALING, j.record.Spec().Locked()
 	}
 	switch statement, err := records.AttachmentDigest(s.genesis.Roster().EraID(s.network.ID), w, j.record); {
@@ -123,7 +138,7 @@ func (s *State) noteWorked(work *api.Work) {
 		return
 	}
 	shard, lag := s.editShard(work.Shard), intake.WorkLag.Milliseconds()
-	if shard.WorkedMs = worked; last != 0 && last+lag < worked-lag {
+	if shard.WorkedMs = worked; last+lag < worked-lag {
 		shard.Idle = spans.Set(shard.Idle).With(last+lag, worked-lag).Since(s.firstCallIn(work.Shard)).AtMost(maxSpans)
 	}
 }
@@ -151,14 +166,15 @@ func (j *openJob) calledMs() (ms int64, awaits bool) {
 }
 
 // unworked returns the time in which a job awaited its members, and its shard is not shown to have served.
-// While members can still do without their shard, one that has never carried work is taken to have served.
+// Before edition 5, members did without it.
 func (s *State) unworked(j *openJob) (idle spans.Set) {
 	shard := s.pastOfShard(j.record.Requested.Shard)
 	called, awaits := j.calledMs()
-	if !awaits || shard.GetWorkedMs() == 0 {
+	if !awaits || s.edition < FifthEdition {
 		return nil
 	}
-	for _, span := range spans.Set(shard.Idle).Since(called).With(shard.WorkedMs+intake.WorkLag.Milliseconds(), s.step.now) {
+	called = max(called, s.fifthEditionMs)
+	for _, span := range spans.Set(shard.GetIdle()).Since(called).With(shard.GetWorkedMs()+intake.WorkLag.Milliseconds(), s.step.now) {
 		idle = idle.With(max(span.FromMs, called), span.UntilMs)
 	}
 	return idle

@@ -274,6 +274,8 @@ type world struct {
 	log                        []*api.Event
 	applied                    []applied
 	watch                      watcher
+	// shardsAreSilent leaves out the empty calls of edition 5.
+	shardsAreSilent bool
 }
 
 type applied struct {
@@ -291,6 +293,12 @@ func newWorld(t failer, g *genesis.Genesis) *world {
 
 // apply puts one entry through every replica.
 func (w *world) apply(command *rulespb.Command, outage time.Duration) rules.Result {
+	w.t.Helper()
+	w.callShards(w.now.Add(-outage))
+	return w.applyAlone(command, outage)
+}
+
+func (w *world) applyAlone(command *rulespb.Command, outage time.Duration) rules.Result {
 	w.t.Helper()
 	w.revision++
 	entry := rules.Entry{Revision: w.revision, Time: w.now, Outage: outage, Command: command, LogRoot: hashOf("log", len(w.log))}
@@ -349,10 +357,13 @@ func (w *world) same(who string, got, want rules.Result) {
 	}
 }
 
-// submit applies a command and then, as a ledger does, looks on disk for a better answer.
+// submit applies a command and then, as a ledger does, relays it to the boxes or looks on disk for a better answer.
 func (w *world) submit(command *rulespb.Command, outage time.Duration) rules.Result {
 	w.t.Helper()
 	result := w.apply(command, outage)
+	if isUncarried(command, result) {
+		return w.relay(command, result)
+	}
 	if batch := command.GetBatch(); batch != nil && result.Err != nil {
 		for _, event := range w.log {
 			if event.Job == batch.Job && event.GetBatch() != nil && sameBatch(event.GetBatch().Certificate, batch.Certificate) {

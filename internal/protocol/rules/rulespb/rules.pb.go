@@ -1526,8 +1526,10 @@ type Counters struct {
 	FourthEditionMs int64 `protobuf:"varint,201,opt,name=fourth_edition_ms,json=fourthEditionMs,proto3" json:"fourth_edition_ms,omitempty"`
 	// The place in the log of edition 5's leaf, unless the network began in it.
 	FifthEditionLeaf uint64 `protobuf:"varint,300,opt,name=fifth_edition_leaf,json=fifthEditionLeaf,proto3" json:"fifth_edition_leaf,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// And its time. Until then a job's members did without its shard.
+	FifthEditionMs int64 `protobuf:"varint,301,opt,name=fifth_edition_ms,json=fifthEditionMs,proto3" json:"fifth_edition_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Counters) Reset() {
@@ -1633,6 +1635,13 @@ func (x *Counters) GetFourthEditionMs() int64 {
 func (x *Counters) GetFifthEditionLeaf() uint64 {
 	if x != nil {
 		return x.FifthEditionLeaf
+	}
+	return 0
+}
+
+func (x *Counters) GetFifthEditionMs() int64 {
+	if x != nil {
+		return x.FifthEditionMs
 	}
 	return 0
 }
@@ -2434,7 +2443,7 @@ const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\x06losses\x18e \x03(\v2\".quorumglass.rules.v1.Amended.LossR\x06losses\x1a3\n" +
 	"\x04Loss\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x12\n" +
-	"\x04jobs\x18\x02 \x01(\x04R\x04jobs\"\xc5\x04\n" +
+	"\x04jobs\x18\x02 \x01(\x04R\x04jobs\"\xf0\x04\n" +
 	"\bCounters\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\x04R\x04jobs\x12\x16\n" +
 	"\x06leaves\x18\x02 \x01(\x04R\x06leaves\x12\x14\n" +
@@ -2446,7 +2455,8 @@ const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\abundles\x18d \x01(\x04R\abundles\x12-\n" +
 	"\x12jobs_before_fourth\x18\xc8\x01 \x01(\x04R\x10jobsBeforeFourth\x12+\n" +
 	"\x11fourth_edition_ms\x18\xc9\x01 \x01(\x03R\x0ffourthEditionMs\x12-\n" +
-	"\x12fifth_edition_leaf\x18\xac\x02 \x01(\x04R\x10fifthEditionLeaf\x1a(\n" +
+	"\x12fifth_edition_leaf\x18\xac\x02 \x01(\x04R\x10fifthEditionLeaf\x12)\n" +
+	"\x10fifth_edition_ms\x18\xad\x02 \x01(\x03R\x0efifthEditionMs\x1a(\n" +
 	"\x04Loss\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x0e\n" +
 	"\x02ms\x18\x02 \x01(\x03R\x02ms\x1aa\n" +
