@@ -90,7 +90,7 @@ func (n *node) draw(ctx context.Context) {
 func (d *drawer) step(ctx context.Context) (again <-chan struct{}) {
 	// In this order, no job is taken for drawn that was only not yet requested.
 	newest, cosigned := d.state.Summary().Jobs, d.prover.Latest()
-	waiting := d.state.AwaitingBeacon()
+	waiting := backlog.Front(d.state.AwaitingBeacon(), d.checkedAt, d.replica.Now())
 	d.tell(d.table.Update(waiting, newest, cosigned.Size))
 	if len(waiting) == 0 {
 		return nil

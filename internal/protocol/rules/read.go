@@ -107,6 +107,8 @@ type Stats struct {
 	Edition  uint32
 	// FifthEditionLeaf is the place in the log of the leaf that began it, if one did.
 	FifthEditionLeaf uint64
+	// LineRoom is how many more requests with no draw window that edition would take.
+	LineRoom int
 }
 
 // Stats counts without looking at any record.
@@ -123,6 +125,7 @@ func (s *State) Stats() Stats {
 		Edition:       s.edition,
 
 		FifthEditionLeaf: s.fifthEditionLeaf,
+		LineRoom:         s.lineRoom(),
 	}
 }
 

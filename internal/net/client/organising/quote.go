@@ -52,13 +52,15 @@ type offer struct {
 
 // compareOffers ranks by the later settings, the safer committee, and then by which request is less likely to be refused.
 func compareOffers(a, b offer) int {
-	return cmp.Or(cmp.Compare(a.settings, b.settings), cmp.Compare(a.Spec.GetCommittee(), b.Spec.GetCommittee()), cmp.Compare(a.Fee, b.Fee), cmp.Compare(a.Charge, b.Charge))
+	return cmp.Or(cmp.Compare(a.settings, b.settings), cmp.Compare(a.Spec.GetCommittee(), b.Spec.GetCommittee()), cmp.Compare(a.Fee, b.Fee), cmp.Compare(a.Charge, b.Charge),
+		cmp.Compare(b.Spec.GetDrawWindowMs(), a.Spec.GetDrawWindowMs())) // one gateway cannot close a poll to the audits of 3.1
 }
 
 // Quote prices a poll, or gives the refusal that its request would get. It fills in
 // what [WithDefaults] does, from the present settings. A Fee of zero becomes the
 // least, and a MaxCharge of zero the charge. A Committee of zero becomes the first of its
 // [DefaultCommittees] that the network takes, within any Fee and MaxCharge that are given. A Threshold of zero becomes its majority.
+// While many polls await their committees, a DrawWindowMs of zero becomes one that lasts until the close.
 //
 // The fee is held to settings that the keepers have signed. It is filled in only if Q replicas
 // have signed that those are still in force, or two gateways say so.
@@ -159,6 +161,11 @@ func (c *Client) offerFrom(ctx context.Context, g *client.Gateway, spec *api.Job
 // and the ledger does not say what would.
 func (c *Client) priceFrom(ctx context.Context, g *client.Gateway, spec *api.JobSpec, settings client.Settings) (*api.GetQuoteResponse, error) {
 	quoted, err := g.Ledger.GetQuote(ctx, &api.GetQuoteRequest{Spec: spec})
+	if patient := inLine(spec, err); patient != nil {
+		if again, refusal := g.Ledger.GetQuote(ctx, &api.GetQuoteRequest{Spec: patient}); refusal == nil {
+			quoted, err, spec.DrawWindowMs = again, nil, patient.DrawWindowMs
+		}
+	}
 	if api.ReasonOf(err) == api.Reason_REASON_INVALID_JOB || (err == nil && spec.Committee == lasting.seats) {
 		narrow := spec.Version != 0 && !c.Evidence().Era().Network.AllowsWide(settings.Settings)
 		err = cmp.Or(records.CheckFit(c.Evidence().Profile, spec, narrow), err)

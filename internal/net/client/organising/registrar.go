@@ -29,11 +29,7 @@ func (c *Client) RequestAsRegistrar(ctx context.Context, key ed25519.PrivateKey,
 	}
 	nonce := marked(key, records.NewNonce(), markByPlace)
 	quote.Spec.Registrar = DeriveRegistrar(key, nonce[:]).Public().(ed25519.PublicKey)
-	request, err := c.SignDescribed(ctx, key, quote.Spec, details, nonce)
-	if err != nil {
-		return 0, err
-	}
-	return c.Settle(ctx, request)
+	return c.settleRequest(ctx, quote.Spec, func(spec *api.JobSpec) ([]byte, error) { return c.SignDescribed(ctx, key, spec, details, nonce) })
 }
 
 // DeriveRegistrar returns the registrar of its own that an organiser's request with this nonce has.

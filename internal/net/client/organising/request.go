@@ -30,14 +30,13 @@ func (c *Client) RequestWithDetails(ctx context.Context, key ed25519.PrivateKey,
 		}
 		spec = quote.Spec
 	}
-	request, err := c.SignRequest(ctx, key, spec)
-	if err == nil {
-		request, err = c.Attach(request, details)
-	}
-	if err != nil {
-		return 0, err
-	}
-	return c.Settle(ctx, request)
+	return c.settleRequest(ctx, spec, func(spec *api.JobSpec) ([]byte, error) {
+		request, err := c.SignRequest(ctx, key, spec)
+		if err != nil {
+			return nil, err
+		}
+		return c.Attach(request, details)
+	})
 }
 
 // SignRequest is [client.Client.Sign] for a request. Give it the Spec of a [Quote].

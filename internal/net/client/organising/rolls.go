@@ -176,11 +176,9 @@ func (c *Client) RequestDescribedOnRoll(ctx context.Context, payer, registrar ed
 	if err != nil {
 		return 0, err
 	}
-	signed, err := c.SignOnRoll(ctx, payer, registrar, quote.Spec, details, records.NewNonce())
-	if err != nil {
-		return 0, err
-	}
-	return c.Settle(ctx, signed)
+	return c.settleRequest(ctx, quote.Spec, func(spec *api.JobSpec) ([]byte, error) {
+		return c.SignOnRoll(ctx, payer, registrar, spec, details, records.NewNonce())
+	})
 }
 
 // QuoteOnRoll is [Client.Quote] for such a request. A contest's room and minimum go by its electorate.

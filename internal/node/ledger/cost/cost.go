@@ -59,10 +59,8 @@ func OfScan[T any](ctx context.Context, most int, scan func(*state.Effort) (T, e
 	return limit.InTurn(ctx, charged)
 }
 
-// OfQuote also covers the pass that looks for room among the open polls.
-func OfQuote(spec *api.JobSpec, openJobs int) int {
-	return PerQuote + perSpecByte*proto.Size(spec) + PerKey*openJobs
-}
+// OfQuote is for judging a request.
+func OfQuote(spec *api.JobSpec) int { return PerQuote + perSpecByte*proto.Size(spec) }
 
 // OfDealings is a [verify.Payer].
 func OfDealings(ctx context.Context, read func() (bytes int, err error)) error {

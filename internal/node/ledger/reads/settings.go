@@ -27,7 +27,7 @@ func (s *Service) GetQuote(ctx context.Context, request *api.GetQuoteRequest) (*
 	if err := s.replica.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	quote, err := cost.Of(ctx, cost.OfQuote(request.Spec, s.state.Summary().OpenJobs), func() (rules.Quote, error) { return s.state.Quote(request.Spec, s.replica.Now()) })
+	quote, err := cost.Of(ctx, cost.OfQuote(request.Spec), func() (rules.Quote, error) { return s.state.Quote(request.Spec, s.replica.Now()) })
 	if err != nil {
 		return nil, err
 	}
