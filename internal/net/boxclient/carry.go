@@ -173,7 +173,11 @@ func (c *carrying) ask(ctx context.Context, peer int) error {
 		if reached < said.Step && said.Step <= api.CarryResponse_STEP_TAKEN {
 			reached, reachedAt = said.Step, time.Now()
 		}
-		c.countOn(peer, min(patience+time.Since(began), longestTrust-time.Since(reachedAt)))
+		if said.Step == api.CarryResponse_STEP_UNSPECIFIED { // it is stuck
+			c.countOn(peer, 0)
+		} else {
+			c.countOn(peer, min(patience+time.Since(began), longestTrust-time.Since(reachedAt)))
+		}
 		if c.Heard != nil {
 			c.Heard(uint32(peer+1), said)
 		}

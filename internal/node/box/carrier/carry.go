@@ -11,6 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/box/holder"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/protocol/turnstile"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // longestCarry is how long a piece may stay. Its member then sends it again.
@@ -109,7 +110,9 @@ func (c *Carrier) deliver(ctx context.Context, l *lane, p parcel) error {
 			return err
 		}
 		next := p.after(landed)
-		p.progress.stuck.Store(landed.err != nil)
+		if landed.err != nil {
+			sleep.Wake(p.progress.stuck)
+		}
 		if settled, err := awaitLog(ctx, c.cfg.Holder, p.Piece, time.After(next.pause), new(time.Time)); settled {
 			return err
 		}

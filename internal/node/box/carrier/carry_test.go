@@ -180,19 +180,20 @@ func TestAPieceThatBoxesRefuseHoldsUpNoOtherAndIsNotRefused(t *testing.T) {
 			}
 			return nil, nil
 		}
+		var last api.CarryResponse_Step
 		var lastSign time.Duration
 		id := r.open(keygen, nil)
 		first := r.send(r.piece(id, 1, "a"), nil)
 		disliked := r.send(r.piece(id, 2, "disliked"), func(response *api.CarryResponse) {
 			if response.Step != api.CarryResponse_STEP_TAKEN {
-				lastSign = time.Since(began)
+				last, lastSign = response.Step, time.Since(began)
 			}
 		})
 		if r.wantTaken(first, r.send(r.piece(id, 3, "a"), nil)); time.Since(began) > 5*roundTrip+gather {
 			t.Errorf("the others took %v", time.Since(began))
 		}
-		if r.wantTaken(disliked); lastSign > 5*roundTrip {
-			t.Errorf("its member was told of progress after %v", lastSign)
+		if r.wantTaken(disliked); last != api.CarryResponse_STEP_UNSPECIFIED || lastSign > 5*roundTrip {
+			t.Errorf("its member was told %v after %v", last, lastSign)
 		}
 	})
 }

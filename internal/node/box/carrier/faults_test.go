@@ -157,7 +157,7 @@ func TestOfTwoDealingsAtTwoBoxesOneIsTakenAndTheOtherExpires(t *testing.T) {
 		for _, operator := range n.Operators {
 			operator.Kill()
 		}
-		id := must(organising.New(n.Client).Request(n.Context(), n.Treasury, n.Spec(90*time.Second)))
+		id := must(organising.New(n.Client).Request(n.Context(), n.Treasury, n.Spec(25*time.Second)))
 		job, shard := n.AwaitStage(id, api.Stage_STAGE_KEYGEN), n.shardAs(must(n.Operators[0].Identity()))
 		time.Sleep(time.Second)
 		dealings, verdicts := []boxclient.Delivery{n.deal(job, n.Operators[0]), n.deal(job, n.Operators[0])}, make([]error, 2)
@@ -179,14 +179,14 @@ func TestOfTwoDealingsAtTwoBoxesOneIsTakenAndTheOtherExpires(t *testing.T) {
 		if kept := must(n.Client.Blob(n.Context(), p.Job.Keyed.Dealings[0].Hash)); !bytes.Equal(kept, dealings[won].Attachment) {
 			t.Error("the key is not of the dealing that was taken")
 		}
-		n.Await(func(context.Context) error {
+		n.vote(p, 0)
+		n.wantResult(p, 1)
+		n.Await(func(context.Context) error { // a box tells the time by the log's leaves
 			if left := n.count("untaken_bytes"); left > 0 {
 				return fmt.Errorf("the boxes still have %d bytes that were not taken", left)
 			}
 			return nil
 		})
-		n.vote(p, 0)
-		n.wantResult(p, 1)
 	})
 }
 

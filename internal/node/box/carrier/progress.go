@@ -12,8 +12,8 @@ import (
 // A Progress is how far one piece has got.
 type Progress struct {
 	step atomic.Int32
-	// stuck is set once a try has failed. The carrier goes on trying, but falls silent, so that the member asks another box too.
-	stuck atomic.Bool
+	// stuck is told of each try that fails. The carrier goes on trying, but the member is to ask another box too.
+	stuck chan struct{}
 	// shares has room for the one message that makes this member the combiner.
 	shares chan []*api.Share
 }
@@ -29,7 +29,7 @@ func (p *Progress) response(shares []*api.Share) *api.CarryResponse {
 func Report(ctx context.Context, send func(*api.CarryResponse) error, carry func(context.Context, *Progress) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	p := &Progress{shares: make(chan []*api.Share, 1)}
+	p := &Progress{stuck: make(chan struct{}, 1), shares: make(chan []*api.Share, 1)}
 	p.reach(api.CarryResponse_STEP_RECEIVED)
 	first, began, done := p.response(nil), time.Now(), make(chan error, 1)
 	go func() { done <- carry(ctx, p) }()
@@ -37,14 +37,16 @@ func Report(ctx context.Context, send func(*api.CarryResponse) error, carry func
 	timer := time.NewTimer(boxclient.NextSign(0))
 	defer timer.Stop()
 	err := send(first)
-	for err == nil {
+	for stuck := p.stuck; err == nil; {
 		select {
 		case shares := <-p.shares:
 			err = send(p.response(shares))
 		case <-timer.C:
-			if timer.Reset(boxclient.NextSign(time.Since(began))); !p.stuck.Load() {
-				err = send(p.response(nil))
-			}
+			timer.Reset(boxclient.NextSign(time.Since(began)))
+			err = send(p.response(nil))
+		case <-stuck:
+			timer.Stop()
+			stuck, err = nil, send(new(api.CarryResponse)) // which has no step
 		case err := <-done:
 			if err != nil {
 				return err

@@ -109,7 +109,7 @@ func (c *call) vouchedUntil() time.Time {
 func (c *Carrier) dead(calls []call) (set uint32) {
 	for box := range calls {
 		began := calls[box].began.Load()
-		if began != nil && c.cfg.Health.IsSuspect(box) && time.Since(*began) >= dealingPatience && time.Now().After(calls[box].vouchedUntil()) {
+		if began != nil && c.cfg.Health.IsSuspect(box) && time.Since(*began) >= 2*sharePatience && time.Now().After(calls[box].vouchedUntil()) {
 			set |= 1 << box
 		}
 	}
