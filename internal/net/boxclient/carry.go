@@ -22,7 +22,7 @@ const (
 	unknownRoundTrip = 80 * time.Millisecond
 	// uploadSilence is for a carrier that has begun to read. On a thin link its reports are far apart, and a second copy would slow the first.
 	uploadSilence = 2 * time.Second
-	// longestTrust is how long after its last new step a carrier is counted on for saying that step again.
+	// longestTrust is how long after the upload a carrier is counted on, whatever it says.
 	longestTrust = 3 * time.Second
 	// In a rush a box that is well may be slow even to say so, and each copy adds to the load.
 	rushStretch = 4
@@ -155,7 +155,7 @@ func (c *carrying) ask(ctx context.Context, peer int) error {
 	defer c.countOn(peer, 0)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	patience, began := c.shard.carrierPatience(), time.Now()
+	patience := c.shard.carrierPatience()
 	uploading := func() { c.countOn(peer, uploadSilence) }
 	ctx = httptrace.WithClientTrace(hedge.OnMove(ctx, uploading), &httptrace.ClientTrace{
 		GotConn:        func(httptrace.GotConnInfo) { c.countOn(peer, patience) },
@@ -166,17 +166,17 @@ func (c *carrying) ask(ctx context.Context, peer int) error {
 		return rpc.Refusal(err)
 	}
 	defer stream.Close()
-	reached, reachedAt := api.CarryResponse_STEP_UNSPECIFIED, began
+	var arrived time.Time
 	for stream.Receive() {
 		said := stream.Msg()
 		c.shard.Health.Heard(peer)
-		if reached < said.Step && said.Step <= api.CarryResponse_STEP_TAKEN {
-			reached, reachedAt = said.Step, time.Now()
+		if arrived.IsZero() {
+			arrived = time.Now()
 		}
 		if said.Step == api.CarryResponse_STEP_UNSPECIFIED { // it is stuck
 			c.countOn(peer, 0)
 		} else {
-			c.countOn(peer, min(patience+time.Since(began), longestTrust-time.Since(reachedAt)))
+			c.countOn(peer, min(patience+time.Since(arrived), longestTrust-time.Since(arrived)))
 		}
 		if c.Heard != nil {
 			c.Heard(uint32(peer+1), said)
