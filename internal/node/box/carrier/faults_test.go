@@ -84,7 +84,6 @@ func TestAPollOutlivesOneFaultyBox(t *testing.T) {
 				time.Sleep(time.Until(p.Closes))
 				defer fault(n)()
 				key, tally := n.wantResult(p, 1)
-				t.Log(key, tally)
 				// A member must be live for five seconds.
 				if key > 5*time.Second || tally > 5*time.Second {
 					t.Errorf("the key took %v, and the tally %v", key, tally)
@@ -109,7 +108,6 @@ func TestACarrierThatDiesAtAnyStepLosesNoShare(t *testing.T) {
 			time.Sleep(time.Until(p.Closes) + time.Duration(380+50*i)*ms)
 			carrier.Kill()
 			_, tally := n.wantResult(p, 1)
-			t.Log(tally)
 			if carrier.Start(); tally > 1500*ms {
 				t.Errorf("poll %d took %v", p.ID, tally)
 			}
@@ -143,7 +141,6 @@ func TestAPollOutlivesACarrierThatLies(t *testing.T) {
 				p := n.Request(n.Spec(20 * time.Second))
 				n.vote(p, 0)
 				key, tally := n.wantResult(p, 1)
-				t.Log(key, tally)
 				if key > 10*time.Second || tally > 10*time.Second {
 					t.Errorf("the key took %v, and the tally %v", key, tally)
 				}
@@ -271,8 +268,7 @@ func TestDealingsThatMeetACloseLoseNoVoter(t *testing.T) {
 			all.Go(func() { n.vote(p, serial) })
 		}
 		all.Wait()
-		_, tally := n.wantResult(p, 10)
-		t.Log(tally)
+		n.wantResult(p, 10)
 		for _, id := range later {
 			if job := n.AwaitStage(id, api.Stage_STAGE_VOTING); job.Stage != api.Stage_STAGE_VOTING {
 				t.Errorf("poll %d ended as %v", id, job.Final)
