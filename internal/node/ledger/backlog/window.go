@@ -1,6 +1,10 @@
 package backlog
 
-import "time"
+import (
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+)
 
 const (
 	// A window is of the slices, of 39 KB each, that may be on their way in
@@ -35,7 +39,8 @@ func (w *window) admits(slices int64, view View) bool {
 		w.width, elapsed = firstWidth, 0
 	}
 	strained := view.Lag >= maxLag || view.Behind
-	if strained && view.Now.Sub(w.narrowed).Abs() >= narrowEvery {
+	// A box says that it is behind once work has waited for WorkLag, so a narrowing takes that long to show there.
+	if since := view.Now.Sub(w.narrowed).Abs(); (view.Lag >= maxLag && since >= narrowEvery) || (view.Behind && since >= intake.WorkLag) {
 		w.width, w.narrowed = max(w.width*2/3, narrowest), view.Now
 	}
 	room := slices < w.distance.widen(int64(w.width), view.RoundTrip)
