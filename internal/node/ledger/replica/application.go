@@ -47,6 +47,13 @@ type Application interface {
 	NextDeadline() time.Time
 }
 
+// A Foreseer is an [Application] that can do some of its work before an entry's turn.
+type Foreseer interface {
+	// Foresee is given the Index and Command of entries that are about to be written to the log, and may
+	// never be committed. It may be called at the same time as any other method, and must not wait.
+	Foresee(entries []Entry)
+}
+
 // An Entry is one committed step of the log.
 type Entry struct {
 	// Index rises from entry to entry, though not always by one.

@@ -19,11 +19,25 @@ func (l *loop) stopWith(err error) event {
 }
 
 func (l *loop) write(writes []core.Write) event {
+	if application, ok := l.r.cfg.Application.(Foreseer); ok {
+		application.Foresee(commandsIn(writes))
+	}
 	l.r.store.Write(writes)
 	if l.r.cfg.Voted != nil && slices.ContainsFunc(writes, func(w core.Write) bool { return w.Vote != nil }) {
 		l.r.cfg.Voted()
 	}
 	return func(n *core.Node) { n.Written(len(writes)) }
+}
+
+func commandsIn(writes []core.Write) (entries []Entry) {
+	for _, w := range writes {
+		for _, e := range w.Entries {
+			if command := core.CommandOf(e.Data); len(command) > 0 {
+				entries = append(entries, Entry{Index: e.GetIndex(), Command: command})
+			}
+		}
+	}
+	return entries
 }
 
 func (l *loop) apply(applies []core.Apply) event {

@@ -15,19 +15,33 @@ type step struct {
 	// judged is set once the command has passed, or been refused for good.
 	judged  bool
 	refusal error
+	// passesInOwnEra is set if the command was found to, ahead of its turn.
+	passesInOwnEra bool
 }
 
 func (s *State) decodeEntries(entries []replica.Entry) []step {
 	steps := make([]step, len(entries))
 	for i, entry := range entries {
-		step := &steps[i]
-		step.Entry, step.index = rules.Entry{Time: entry.Time, Outage: entry.Outage}, entry.Index
-		if len(entry.Command) > 0 {
-			step.Command, step.Padded, step.refusal = s.checker.DecodeEntry(entry.Command)
+		step, foreseen := s.ahead.take(entry)
+		if !foreseen {
+			step = s.decodeCommand(entry.Command)
 		}
-		step.judged = step.Command == nil
+		step.Time, step.Outage, step.index = entry.Time, entry.Outage, entry.Index
+		steps[i] = step
+	}
+	if len(entries) > 0 {
+		s.ahead.dropThrough(entries[len(entries)-1].Index)
 	}
 	return steps
+}
+
+// decodeCommand gives the same in every era.
+func (s *State) decodeCommand(data []byte) (step step) {
+	if len(data) > 0 {
+		step.Command, step.Padded, step.refusal = s.ownChecker.DecodeEntry(data)
+	}
+	step.judged = step.Command == nil
+	return step
 }
 
 // addStored gives the steps what the rules do not keep in memory.
@@ -84,6 +98,7 @@ func (s *State) judge(steps []step) {
 	var commands []*rulespb.Command
 	for i := range steps {
 		step := &steps[i]
+		step.judged = step.judged || (step.passesInOwnEra && s.checker == s.ownChecker)
 		// A plain forgery waits for its turn, or each would be verified again for every other.
 		hopeful := step.refusal == nil || authority.Early(step.refusal)
 		if !step.judged && (hopeful || i == 0) {

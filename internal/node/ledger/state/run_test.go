@@ -191,6 +191,11 @@ func TestHowEntriesAreGroupedChangesNoVerdict(t *testing.T) {
 		var all []string
 		for rest := s.entries; len(rest) > 0; {
 			size := min(group(), len(rest))
+			if size > 1 && len(rest)%3 > 0 {
+				// Some are judged ahead of their turn. One of those is later replaced, by another leader's entry.
+				m.Foresee([]replica.Entry{{Index: rest[1].Index, Command: rest[0].Command}})
+				m.Foresee(rest[:min(len(rest), 2*size)])
+			}
 			for _, result := range m.apply(rest[:size]...) {
 				all = append(all, fmt.Sprint(result.Err))
 			}
