@@ -39,7 +39,7 @@ func (n *node) relay(ctx context.Context, w *rulespb.Write, attachment []byte) (
 		}
 		return outcome != nil || refusal != nil
 	}
-	err = n.shards.Relay(carrying, uint32(n.replica.Status().Self+1), shards.Relayed{Job: job, Write: w.Signed, Attachment: attachment, Settled: settled})
+	err = n.shards.Relay(carrying, shards.Relayed{Job: job, Write: w.Signed, Attachment: attachment, Settled: settled})
 	if err != nil && !api.ReasonOf(err).Retryable() {
 		n.limits.falsehoods.Spend(limit.Key(w.Signer), 1)
 	}

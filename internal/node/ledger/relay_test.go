@@ -27,10 +27,10 @@ func TestTheRelayAnswersFromItsOwnState(t *testing.T) {
 
 	c.shard.idle.Store(0b111)
 	wantRefusal(t, "every box only says that it has carried", once(first), api.Reason_REASON_UNAVAILABLE)
-	c.shard.idle.Store(0b001)
+	c.shard.idle.Store(1 << (p.job.Id % 3))
 	must(only(c.world, 0, c.client.Submit, first))
 	if len(p.reread().Dealings) != 1 {
-		t.Fatal("the replica believed its keeper's box")
+		t.Fatal("the replica believed the first box")
 	}
 	c.shard.idle.Store(0)
 	_, err := only(c.world, 0, c.client.Submit, p.deal(p.member(2).key, p.dealing(3)))

@@ -20,16 +20,16 @@ type Relayed struct {
 	Settled func() bool
 }
 
-// Relay passes work to one keeper's box, or else another. No box is believed that says that the ledger took
-// it, or that it came too late: it returns nil only once it is settled. A refusal is that of most of the boxes.
-func (l *Link) Relay(ctx context.Context, keeper uint32, work Relayed) error {
+// Relay passes work to the box where the rest of its job's meets, or else another. No box is believed that says that the
+// ledger took it, or that it came too late: it returns nil only once it is settled. A refusal is that of most of the boxes.
+func (l *Link) Relay(ctx context.Context, work Relayed) error {
 	shard, err := l.Shard(work.Job.Requested.Shard)
 	if err != nil {
 		return err
 	}
-	keepers := uint32(shard.Keepers())
+	keepers := uint64(shard.Keepers())
 	for try := range keepers {
-		err = shard.Carry(ctx, boxclient.Delivery{Job: work.Job.Id, Write: work.Write, Attachment: work.Attachment, First: (keeper-1+try)%keepers + 1})
+		err = shard.Carry(ctx, boxclient.Delivery{Job: work.Job.Id, Write: work.Write, Attachment: work.Attachment, First: uint32((work.Job.Id+try)%keepers) + 1})
 		if work.Settled() {
 			return nil
 		}
