@@ -41,7 +41,9 @@ func BenchmarkAPollsLife(b *testing.B) {
 			spec.Committee, spec.Threshold, spec.Fee, spec.Changes, spec.DrawWindowMs = 10, 6, 1000, 0, time.Hour.Milliseconds()
 		}))
 	}))
-	r.timed("draw", 32, r.each(func(id uint64) *rulespb.Command { return drawOf(id, r.beacon.Beacon(r.genesis, r.record(id).Requested)) }))
+	r.timed("draw", 32, r.each(func(id uint64) *rulespb.Command {
+		return drawOf(id, r.beacon.Beacon(r.genesis, r.record(id).Requested))
+	}))
 	r.timed("dealings", 8, r.carried(func(id uint64, name []byte) *api.Write {
 		return &api.Write{Action: &api.Write_Deal{Deal: &api.Deal{Job: id, Hash: hashOf(fmt.Sprint(name, id))}}}
 	}))
