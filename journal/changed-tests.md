@@ -918,3 +918,8 @@ None of these changes has had a second reader.
 - `TestGatewaysWorkOffAStall` had two cases at 60% whose voters shared what they learnt, and one at 35%. It now has 70% with voters who cast alone, but its gateways give no room while they are behind, as the product's do. The expected failure at 50% passes on the unchanged model.
 - `TestAVoterSendsOneMoreRequestEachTimeThatTheLagDoubles` is replaced by a bound on the count itself: 2, and one for each 30 s. That is under the old counts at every lag that it tried. Two tests of `Lags` went with it.
 - The tests in `awaited/pauses_test.go` set the pace to 1, 3 or 10 a second. It is now at least 80, so their crowds are larger in proportion, and come slowly enough not to raise it. Their times are the same.
+
+## A box with much to fetch
+
+`TestBugABoxWithMuchToFetchIsNotLevelInThePromisedTime` gave a box a link on which all of a poll's ballots need 40 s, but at 2 of 3 the box owed only those that it happened to sign for.
+It failed reliably only because a box also fetched the ciphertexts of polls that had just ended. Q is now 3 of 3, so it owes them all. Its assertion and limit are unchanged.

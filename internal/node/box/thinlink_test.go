@@ -71,7 +71,7 @@ func TestBugABoxWithMuchToFetchIsNotLevelInThePromisedTime(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
-	config := bubble.Config{Replicas: 3, Shards: 1, Genesis: func(g *genesis.Genesis) { g.Profile = "standard" }}
+	config := bubble.Config{Replicas: 3, Shards: 1, Genesis: func(g *genesis.Genesis) { g.Signers, g.Profile = 3, "standard" }} // so it owes them all
 	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
 		const secondsOfTheLink = 40
 		needed, began := fill(n, 40), time.Now()

@@ -123,7 +123,7 @@ func (s *Store) Pieces(job uint64) (pieces []*api.Row, _ error) {
 	return pieces, s.Err()
 }
 
-// LacksDealings reports whether [Store.LackingDealings] has any.
+// LacksDealings reports whether [Store.LackingDealings] may have any.
 func (s *Store) LacksDealings() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -134,7 +134,9 @@ func (s *Store) LacksDealings() bool {
 func (s *Store) LackingDealings() (wants []Want) {
 	s.mu.Lock()
 	for k, holders := range s.lackingDealings {
-		wants = append(wants, Want{k.row(), uint32(holders)})
+		if _, open := s.polls[k.job()]; open {
+			wants = append(wants, Want{k.row(), uint32(holders)})
+		}
 	}
 	s.mu.Unlock()
 	slices.SortFunc(wants, func(a, b Want) int {

@@ -111,6 +111,15 @@ func TestTheLogDecidesWhichPiecesAreWantedAndKept(t *testing.T) {
 	r.wantPieces(false, "after the retention", owed...)
 }
 
+func TestNothingIsFetchedForAPollThatHasEnded(t *testing.T) {
+	r := newRig(t)
+	r.take(others, sample(1, 1))
+	r.takeWork(others, dealing(1, 1))
+	r.tell(func(n News) { n.End(1, 100) })
+	r.wantRows("the lacking ciphertexts", rowsOf(must(r.Wants(Need{}, nil, 9))))
+	r.wantRows("the lacking dealings", rowsOf(r.LackingDealings()))
+}
+
 func TestAPieceIsRenewedWithoutItsBytes(t *testing.T) {
 	r, piece, gone := newRig(t), share(1, 1), share(1, 2)
 	r.keepPieces(10, piece, gone)

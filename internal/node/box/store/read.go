@@ -173,6 +173,11 @@ func (s *Store) Wants(need Need, after *api.Row, most int) (wants []Want, err er
 		from = append(keyOf(after).in(table), 0)
 	}
 	for k, holders := range s.scan(prefix, from) {
+		if !need.Whole {
+			if _, open := s.Poll(keyIn(k).job()); !open {
+				continue // it is wanted only until the next tidying
+			}
+		}
 		if wants = append(wants, Want{keyIn(k).row(), uint32(holders[0])}); len(wants) == most {
 			break
 		}
