@@ -873,3 +873,4 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A gateway that has not heard of its drop gives tickets](dropped-gateway-gives-tickets.md)
 - [A new genesis file had only the first gateway's eras](new-genesis-lacks-eras.md)
 - [Review of the mends of trust and mail](review-of-trust-and-mail.md)
+- [A newcomer's box never heard of its era](new-box-never-hears-of-its-era.md)

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/boxclient"
 	"github.com/quorumglass/quorumglass/internal/net/erawatch"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
@@ -67,6 +68,10 @@ func (t *term) findReplicas(ctx context.Context) {
 		}
 		asking, cancel := context.WithTimeout(hedge.Pin(ctx, replica%t.ledger.Pool.Len()), intake.W)
 		t.ledger.Status(asking) // the client learns from any answer
+		// One that has left still answers, so the client sees no outage, though Q may never be found in this era.
+		if known, err := t.ledger.GetEras(asking, new(api.GetErasRequest)); err == nil {
+			t.eras.Take(known.Records...) // it passes over any that is false
+		}
 		cancel()
 	}
 }
