@@ -72,6 +72,7 @@ func (s *Store) openIndex() (err error) {
 
 // load takes time with the open polls, the segments, and the ballots that are lacking or not taken; not with the rest.
 func (s *Store) load() (err error) {
+	s.seen = newSeenKeys(s.lastJob(), seenWords)
 	for _, value := range s.scan(numbered(tablePosition), nil) {
 		err = errors.Join(err, s.loadPosition(value))
 	}

@@ -92,6 +92,7 @@ type state struct {
 	passedOver int64
 	// recent has the entries that were last read or written in a change.
 	recent *recent.Map[key, entry]
+	seen   *seenKeys
 	// missing counts the ballots that are wanted, and overdue those of them that were taken before leaf number mark.
 	missing, overdue int64
 	mark             uint64
