@@ -47,7 +47,7 @@ type Config struct {
 	// BackupDelay is how long each backup waits for the publisher before it.
 	BackupDelay time.Duration
 
-	// OwnsProcess lets the operator set GOMAXPROCS and the collector's pace.
+	// OwnsProcess lets the operator set GOMAXPROCS and a floor for its heap.
 	// An idle operator then keeps to one processor, and was back at 10 MB some 45 s after a poll; the gain was not
 	// measured by itself (journal/idle-operators.md). It is off because those settings are the whole process's.
 	// Turn it on if the operator is alone in it, as the command does.

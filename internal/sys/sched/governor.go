@@ -14,14 +14,17 @@ const (
 	// maxProcessors verify about five times the ballots that one job may bring.
 	maxProcessors = 8
 
-	// The collector's usual pace would start a cycle for nearly every large
-	// batch, since an operator's live heap is only a few megabytes.
-	restingGCPercent = 100
-	busyGCPercent    = 200
+	// ballastSize is memory that the collector counts and nothing touches. An operator's live heap is only
+	// a few megabytes, so without it every dealing or share would start several collections.
+	ballastSize = 12 << 20
 
 	// restAfter is how long without work before processors and memory are given
 	// back. Taking memory again costs page faults, so it is not done in a hurry.
 	restAfter = 15 * time.Second
+
+	// soon is how far off work may be for memory to be kept until then. To give it
+	// back and take it again costs about as much as preparing a share.
+	soon = 2 * time.Minute
 
 	// timerSlack saves whole cores across thousands of operators.
 	timerSlack = 2 * time.Millisecond
@@ -43,13 +46,13 @@ type Governor struct {
 	tasks      int
 	holds      int
 	lastWork   time.Time
+	expected   time.Time
 	timer      *time.Timer // nil while at rest
 }
 
 // settings is what a Governor does to the process.
 type settings struct {
 	setProcessors func(int) int
-	setGCPercent  func(int) int
 	freeMemory    func()
 }
 
@@ -57,12 +60,15 @@ type settings struct {
 // in the process to think of, one that changes nothing. It puts off resting while notNow holds.
 func NewGovernor(ownsProcess bool, notNow func() bool) *Governor {
 	if !ownsProcess {
-		ignore := func(int) int { return 0 }
-		return newGovernor(settings{ignore, ignore, func() {}}, notNow)
+		return newGovernor(settings{func(int) int { return 0 }, func() {}}, notNow)
 	}
 	timerslack.Allow(timerSlack)
-	return newGovernor(settings{runtime.GOMAXPROCS, debug.SetGCPercent, freeMemory}, notNow)
+	ballast()
+	return newGovernor(settings{runtime.GOMAXPROCS, freeMemory}, notNow)
 }
+
+// ballast is made once, while the memory is new: Go would clear, and so touch, any that had been used.
+var ballast = sync.OnceValue(func() []byte { return make([]byte, ballastSize) })
 
 func newGovernor(runtime settings, notNow func() bool) *Governor {
 	runtime.setProcessors(1)
@@ -83,9 +89,6 @@ func (g *Governor) Demand(tasks int) {
 	defer g.mu.Unlock()
 	g.tasks = tasks
 	if wanted := min(tasks, Slots()); wanted > g.processors {
-		if g.processors == 1 {
-			g.runtime.setGCPercent(busyGCPercent)
-		}
 		// Each change stops the world, so take few steps.
 		g.processors = min(max(wanted, 2*g.processors), Slots())
 		g.runtime.setProcessors(g.processors)
@@ -98,6 +101,15 @@ func (g *Governor) Stir() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.stir()
+}
+
+// Expect reports work that is due after some time.
+func (g *Governor) Expect(after time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if due := time.Now().Add(after); after < soon && due.After(g.expected) {
+		g.expected = due
+	}
 }
 
 func (g *Governor) stir() {
@@ -123,7 +135,7 @@ func (g *Governor) Hold() (release func()) {
 
 func (g *Governor) restIfQuiet() {
 	g.mu.Lock()
-	wait := restAfter - time.Since(g.lastWork)
+	wait := restAfter - min(time.Since(g.lastWork), time.Since(g.expected))
 	if wait <= 0 && g.notNow() {
 		wait = rand.N(2*restAfter) + 1 // so that a machine's operators do not all rest at once afterwards
 	}
@@ -137,7 +149,6 @@ func (g *Governor) restIfQuiet() {
 	if quiet && g.processors > 1 {
 		g.processors = 1
 		g.runtime.setProcessors(1)
-		g.runtime.setGCPercent(restingGCPercent)
 	}
 	g.mu.Unlock()
 	if quiet {

@@ -78,7 +78,6 @@ func TestGovernorGivesBack(t *testing.T) {
 		var swamped atomic.Bool
 		g := newGovernor(settings{
 			setProcessors: func(n int) int { return int(processors.Swap(int64(n))) },
-			setGCPercent:  func(int) int { return 0 },
 			freeMemory:    func() { freed.Add(1) },
 		}, swamped.Load)
 		expect := func(when string, wantProcessors int, wantFreed int64) {
@@ -103,4 +102,17 @@ func TestGovernorGivesBack(t *testing.T) {
 		expect("at rest", 1, 2)
 		expect("still at rest", 1, 2)
 	})
+}
+
+func TestMemoryIsKeptOnlyForWorkThatIsDueSoon(t *testing.T) {
+	for due, want := range map[time.Duration]time.Duration{soon / 2: soon/2 + restAfter, 2 * soon: restAfter} {
+		synctest.Test(t, func(t *testing.T) {
+			began, freed := time.Now(), make(chan time.Time, 1)
+			g := newGovernor(settings{func(int) int { return 0 }, func() { freed <- time.Now() }}, func() bool { return false })
+			g.Expect(due)
+			if after := (<-freed).Sub(began); after != want {
+				t.Errorf("with work due after %v, memory was given back after %v", due, after)
+			}
+		})
+	}
 }
