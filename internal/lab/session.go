@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -178,10 +179,7 @@ func (s *session) connect() error {
 func (s *session) relayConfig() (relay.Config, error) {
 	var links int
 	for _, node := range s.local {
-		links += len(s.network.Ledgers)
-		if node.Kind != devnet.Operator {
-			links += len(s.network.Boxes)
-		}
+		links += len(s.network.Ledgers) + len(s.network.Boxes)
 		if node.Kind != devnet.Ledger {
 			links += len(s.network.Gateways)
 		}
@@ -190,12 +188,17 @@ func (s *session) relayConfig() (relay.Config, error) {
 	if !s.holdsWrites() {
 		return config, nil
 	}
-	for _, replica := range s.network.Ledgers {
-		key, err := keyfile.Read(filepath.Join(replica.KeysDir, "identity.key"))
-		if err != nil {
+	members := slices.DeleteFunc(slices.Clone(s.local), func(node *devnet.Node) bool { return node.Kind != devnet.Operator })
+	for _, node := range slices.Concat(s.network.Ledgers, s.network.Boxes, members) {
+		key, err := keyfile.Read(filepath.Join(node.KeysDir, "identity.key"))
+		switch {
+		case err != nil:
 			return config, err
+		case node.Kind == devnet.Operator:
+			config.Members = append(config.Members, key)
+		default:
+			config.Replicas = append(config.Replicas, relay.Replica{Address: node.Address, Key: key})
 		}
-		config.Replicas = append(config.Replicas, relay.Replica{Address: replica.Address, Key: key})
 	}
 	return config, nil
 }

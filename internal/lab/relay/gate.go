@@ -3,6 +3,7 @@ package relay
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"io"
 	"log"
 	"net"
@@ -10,6 +11,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -32,7 +34,11 @@ const (
 // Gate poses as the replicas, with their keys, and passes on every call except
 // those that are held. It is exported for net/rpc.
 type Gate struct {
-	mu       sync.Mutex
+	members map[string]ed25519.PrivateKey // by public key
+
+	mu sync.Mutex
+	// steered has the jobs whose dealings or shares have ever been held.
+	steered  map[uint64]bool
 	holds    map[Hold]int
 	waiting  map[Hold]int
 	calls    map[uint64][]Call // by job
@@ -40,12 +46,15 @@ type Gate struct {
 }
 
 func newGate() *Gate {
-	return &Gate{holds: map[Hold]int{}, waiting: map[Hold]int{}, calls: map[uint64][]Call{}, released: make(chan struct{})}
+	return &Gate{members: map[string]ed25519.PrivateKey{}, steered: map[uint64]bool{}, holds: map[Hold]int{}, waiting: map[Hold]int{}, calls: map[uint64][]Call{}, released: make(chan struct{})}
 }
 
 // Listen starts a server for each replica, and says where.
-func (g *Gate) Listen(replicas []Replica, detours *map[string]string) error {
-	for _, replica := range replicas {
+func (g *Gate) Listen(config Config, detours *map[string]string) error {
+	for _, key := range config.Members {
+		g.members[string(keyfile.Public(key))] = key
+	}
+	for _, replica := range config.Replicas {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			return err
@@ -56,22 +65,28 @@ func (g *Gate) Listen(replicas []Replica, detours *map[string]string) error {
 	return nil
 }
 
-func (g *Gate) handler(replica Replica) http.Handler {
-	proxy := &httputil.ReverseProxy{
+func proxyTo(replica Replica, identity ed25519.PrivateKey) http.Handler {
+	return &httputil.ReverseProxy{
 		Rewrite:   func(r *httputil.ProxyRequest) { r.SetURL(&url.URL{Scheme: "https", Host: replica.Address}) },
-		Transport: transport.Dialer{}.Client(keyfile.Public(replica.Key)).Transport,
+		Transport: transport.Dialer{Identity: identity}.Client(keyfile.Public(replica.Key)).Transport,
 		ErrorLog:  log.New(io.Discard, "", 0),
 		// A dead replica must look like one, and not like a server with an error.
 		ErrorHandler: func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) },
 	}
+}
+
+func (g *Gate) handler(replica Replica) http.Handler {
+	proxy, box := proxyTo(replica, nil), g.boxHandler(replica)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, "/"+apiconnect.WorkServiceName+"/") {
+			box.ServeHTTP(w, r)
+			return
+		}
 		if r.URL.Path != apiconnect.LedgerServiceSubmitProcedure {
 			proxy.ServeHTTP(w, r)
 			return
 		}
-		start, _ := io.ReadAll(io.LimitReader(r.Body, peekSize)) // the proxy meets any error again
-		r.Body = io.NopCloser(io.MultiReader(bytes.NewReader(start), r.Body))
-		call, ok := callOf(start)
+		call, ok := callOf(peek(r), 1)
 		if !ok {
 			proxy.ServeHTTP(w, r)
 			return
@@ -88,16 +103,26 @@ func (g *Gate) handler(replica Replica) http.Handler {
 	})
 }
 
-// callOf reads the start of a Submit call's body, and reports whether the call
-// does a member's work.
-func callOf(start []byte) (call Call, ok bool) {
-	_, _, length := protowire.ConsumeField(start) // the write comes before its attachment
-	var request api.SubmitRequest
+func peek(r *http.Request) []byte {
+	start, _ := io.ReadAll(io.LimitReader(r.Body, peekSize)) // the proxy meets any error again
+	r.Body = io.NopCloser(io.MultiReader(bytes.NewReader(start), r.Body))
+	return start
+}
+
+// callOf reads the start of a request that has a signed write in some field, and
+// reports whether that does a member's work. The write comes before its attachment.
+func callOf(start []byte, field protowire.Number) (call Call, ok bool) {
+	if number, _, length := protowire.ConsumeField(start); length > 0 && number < field {
+		start = start[length:]
+	}
+	_, _, tag := protowire.ConsumeTag(start)
+	data, _ := protowire.ConsumeBytes(start[max(tag, 0):])
+	var signed api.SignedWrite
 	var write api.Write
-	if length < 0 || proto.Unmarshal(start[:length], &request) != nil || proto.Unmarshal(request.GetWrite().GetWrite(), &write) != nil {
+	if proto.Unmarshal(data, &signed) != nil || proto.Unmarshal(signed.Write, &write) != nil {
 		return call, false
 	}
-	call = Call{Hold: Hold{Signer: string(request.GetWrite().GetSigner())}, Arrived: time.Now(), Share: write.GetGiveShare().GetValue()}
+	call = Call{Hold: Hold{Signer: string(signed.Signer)}, Arrived: time.Now(), Share: write.GetGiveShare().GetValue()}
 	switch action := write.Action.(type) {
 	case *api.Write_Publish:
 		call.Work, call.Job = Publishing, action.Publish.GetJob()
@@ -146,7 +171,7 @@ func (g *Gate) await(ctx context.Context, call Hold) bool {
 	defer g.mu.Unlock()
 	g.waiting[call]++
 	defer decrement(g.waiting, call)
-	for ctx.Err() == nil && g.holds[call]+g.holds[Hold{Job: call.Job, Work: call.Work}] > 0 {
+	for ctx.Err() == nil && g.isHeld(call) {
 		released := g.released
 		g.mu.Unlock()
 		select {
@@ -156,6 +181,11 @@ func (g *Gate) await(ctx context.Context, call Hold) bool {
 		g.mu.Lock()
 	}
 	return ctx.Err() == nil
+}
+
+// isHeld needs g.mu held.
+func (g *Gate) isHeld(call Hold) bool {
+	return g.holds[call]+g.holds[Hold{Job: call.Job, Work: call.Work}] > 0
 }
 
 func decrement(counts map[Hold]int, key Hold) {
@@ -169,6 +199,7 @@ func (g *Gate) Hold(hold Hold, _ *bool) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.holds[hold]++
+	g.steered[hold.Job] = g.steered[hold.Job] || hold.Work != Publishing
 	return nil
 }
 

@@ -73,9 +73,11 @@ type Config struct {
 	RoundTrip time.Duration
 	// Replicas are needed only to hold back publishing.
 	Replicas []Replica
+	// Members are the keys of those who may be inspected. Boxes take work from nobody else.
+	Members []ed25519.PrivateKey
 }
 
-// Replica is a ledger replica that the relay can pose as.
+// Replica is a ledger replica, or a box, that the relay can pose as.
 type Replica struct {
 	Address string
 	Key     ed25519.PrivateKey
@@ -117,7 +119,7 @@ func Start(config Config) (_ *Relay, err error) {
 	if r.gate, err = r.addChild(); err != nil {
 		return nil, err
 	}
-	return r, r.gate.Call("Gate.Listen", config.Replicas, &r.detours)
+	return r, r.gate.Call("Gate.Listen", config, &r.detours)
 }
 
 func (r *Relay) addChild() (*child, error) {
@@ -172,7 +174,7 @@ func (r *Relay) SetCut(ends []string) error {
 	return errors.Join(errs...)
 }
 
-// Inspect drops a node's connections to the ledger, and has its later ones
+// Inspect drops a node's connections to the ledger and the boxes, and has its later ones
 // opened and read, so that a Hold applies to them.
 func (r *Relay) Inspect(name string) error {
 	return r.switchOf(name).Call("Switch.Divert", Diversion{name, r.detours}, nil)
