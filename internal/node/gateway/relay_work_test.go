@@ -20,21 +20,21 @@ func TestWorkIsReadAtTheBoxesOrElseAtTheReplicas(t *testing.T) {
 			t.Fatal(err)
 		}
 		job, service := poll.Result().Job, n.Client.Peers()[0].Ledger
-		reachOnly := func(replicas, boxes int, wantDealing, wantSlices bool) {
-			t.Helper()
-			unreached := slices.Concat(n.Replicas[replicas:], n.Boxes[boxes:])
-			shun(n.Gateways[0], unreached)
-			_, dealingErr := service.GetBlobs(n.Context(), &api.GetBlobsRequest{Job: job.Id, Hashes: [][]byte{job.Keyed.Dealings[0].Hash}})
-			_, slicesErr := service.GetSlices(n.Context(), &api.GetSlicesRequest{Job: job.Id, Members: []uint32{1}})
-			if (dealingErr == nil) != wantDealing || (slicesErr == nil) != wantSlices {
-				t.Errorf("with %d replicas and %d boxes in reach, a dealing gave %v, and slices %v", replicas, boxes, dealingErr, slicesErr)
+		// Nothing proves a sum, so one box's word for slices will not do.
+		for _, reach := range []struct{ replicas, boxes int }{{0, 2}, {0, 1}, {3, 0}} {
+			shun(n.Gateways[0], slices.Concat(n.Replicas[reach.replicas:], n.Boxes[reach.boxes:]))
+			enough := reach.boxes != 1
+			if _, err := service.GetSlices(n.Context(), &api.GetSlicesRequest{Job: job.Id, Members: []uint32{1}}); (err == nil) != enough {
+				t.Errorf("with %+v in reach, slices gave %v", reach, err)
+			}
+			if enough {
+				if _, err := service.GetBlobs(n.Context(), &api.GetBlobsRequest{Job: job.Id, Hashes: [][]byte{job.Final.Shares[0].ProofHash}}); err != nil {
+					t.Errorf("with %+v in reach, a proof gave %v", reach, err)
+				}
 			}
 			shun(n.Gateways[0], nil)
 			time.Sleep(5 * time.Second)
 		}
-		reachOnly(0, 2, true, true)
-		reachOnly(0, 1, true, false) // nothing proves a sum, so one box's word will not do
-		reachOnly(3, 0, true, true)
 	})
 }
 

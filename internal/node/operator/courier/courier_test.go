@@ -80,8 +80,10 @@ func play(t *testing.T, shards int, test func(*rig)) {
 func (r *rig) count(name string) (sum float64) {
 	for _, registry := range r.registries.Range {
 		for _, family := range must(registry.(*prometheus.Registry).Gather()) {
-			if family.GetName() == "quorumglass_operator_"+name+"_total" {
-				sum += family.Metric[0].Counter.GetValue()
+			for _, metric := range family.Metric {
+				if family.GetName() == "quorumglass_operator_"+name+"_total" {
+					sum += metric.Counter.GetValue()
+				}
 			}
 		}
 	}
@@ -126,7 +128,10 @@ func TestWorkGoesStraightToTheBoxes(t *testing.T) {
 				if toReplicas, toBoxes := r.connections(); toReplicas > len(r.Operators)*len(r.Replicas) || toBoxes != shards*len(r.Operators) {
 					r.t.Errorf("the operators have %d connections to replicas, and %d to boxes", toReplicas, toBoxes)
 				}
-				time.Sleep(2 * time.Minute)
+				if published, failed := r.count("publishes"), r.count("failures"); published == 0 || failed > 0 {
+					r.t.Errorf("members offered %v results, and had %v failures", published, failed)
+				}
+				time.Sleep(100 * time.Second)
 				if _, left := r.connections(); r.count("detours") > 0 || left > 0 {
 					r.t.Errorf("there were %v detours, and %d idle connections are left", r.count("detours"), left)
 				}
