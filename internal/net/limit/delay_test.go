@@ -123,3 +123,83 @@ func TestConnectionsThatAreNotAcceptedAreADelay(t *testing.T) {
 		t.Errorf("the delay is %v, though that connection has been accepted", delay)
 	}
 }
+
+// crowd has so many connections of one caller wait for their first reads.
+func (s *crowdedSite) crowd(size int) {
+	for range size {
+		conn := s.connect(1)
+		go func() {
+			defer conn.Close()
+			conn.Read(make([]byte, 1))
+		}()
+	}
+	synctest.Wait()
+}
+
+// talk returns the server's end of a connection whose caller always has a byte to send.
+func (s *crowdedSite) talk() *Conn {
+	near, far := net.Pipe()
+	s.conns <- connFrom{far, 1}
+	go func() {
+		for err := error(nil); err == nil; {
+			_, err = near.Write([]byte{0})
+		}
+	}()
+	conn, _ := s.listener.Accept()
+	return conn.(*Conn)
+}
+
+func TestANewcomerHasOneWholeTurnAheadOfACrowdsBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const crowd = 4000
+		s := newCrowdedSite(3 * crowd)
+		conn := s.talk()
+		defer conn.Close()
+		s.crowd(crowd)
+		read := func(times int) time.Duration {
+			began := time.Now()
+			for range times {
+				if _, err := conn.Read(make([]byte, 1)); err != nil {
+					t.Fatal(err)
+				}
+			}
+			return time.Since(began)
+		}
+		came := time.Now()
+		time.Sleep(stale)
+		conn.SetDeadline(time.Now().Add(crowd * lookEvery / 4))
+		if took := read(readsPerTurn); took > 2*readsPerTurn*lookEvery {
+			t.Errorf("its first turn took %v", took)
+		}
+		if oldest := s.input.Oldest(); oldest.After(came) {
+			t.Errorf("the crowd has waited for %v, and the input shows %v", time.Since(came), time.Since(oldest))
+		}
+		if took := read(1); took < crowd*lookEvery/4 {
+			t.Errorf("a read after its turn took %v, and so passed the crowd", took)
+		}
+		read(1) // its deadline has been put off
+		time.Sleep(crowd * lookEvery)
+		if _, err := conn.Read(make([]byte, 1)); err == nil {
+			t.Error("its deadline has been put off by more than its waits")
+		}
+	})
+}
+
+func TestNewcomersLeaveTheBacklogHalfOfTheTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const crowd = 100
+		s := newCrowdedSite(10 * crowd)
+		s.crowd(crowd)
+		time.Sleep(lookEvery / 2)
+		later := time.Now()
+		for range 2 * crowd {
+			s.crowd(2)
+			time.Sleep(lookEvery)
+		}
+		if s.input.mu.Lock(); s.input.waiting.Front().Value.(time.Time).Before(later) {
+			t.Error("some of the first crowd are still waiting")
+		}
+		s.input.mu.Unlock()
+		time.Sleep(10 * crowd * lookEvery)
+	})
+}

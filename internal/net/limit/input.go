@@ -2,6 +2,7 @@ package limit
 
 import (
 	"bytes"
+	"container/list"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,9 @@ const (
 	mostAhead, mostAheadOfOne = 128 << 20, 4 << 20
 	// aheadEvery is how often a connection that has fallen behind is read ahead, and so how exact its dates are.
 	aheadEvery = 10 * time.Millisecond
+	// readsPerTurn is enough for a handshake, a poll's key, a stub and a ballot. With a turn for each read,
+	// a voter would wait behind the whole crowd some twenty times, and nobody would finish until all did.
+	readsPerTurn = 64
 	// perChunk is what one takes besides its bytes.
 	perChunk = 64
 )
@@ -38,6 +42,8 @@ type Input struct {
 	mu sync.Mutex
 	// Each has the oldest of the bytes that waited in some stretch of time. The second began with the first.
 	waits [2]wait
+	// waiting has when the bytes came of each read that is in the queue, the longest there first.
+	waiting list.List
 }
 
 // A wait is a sign that bytes as old as these may still be unread. It is believed for as long as it lasted, up to a second.
@@ -48,10 +54,10 @@ func NewInput(queue *Queue) *Input {
 	return &Input{queue: queue, idle: func() bool { return lag.Runnable() == 0 }, trunks: semaphore.NewWeighted(mostTrunks)}
 }
 
-// join returns nil if there is no need to wait. A turn is only one read, and an HTTP/2 request takes four or more.
+// join returns nil if there is no need to wait. Each read takes a place, and an HTTP/2 request takes four or more.
 // So the queue's own looks let in some 5,000 requests a second, which would leave most of eight processors idle.
-func (in *Input) join(caller Caller) chan struct{} {
-	turn := in.queue.join(nil, caller, 0)
+func (in *Input) join(caller Caller, as precedence) chan struct{} {
+	turn := in.queue.join(nil, caller, 0, as)
 	if turn != nil && in.idle() {
 		in.queue.lookNow()
 	}
@@ -67,12 +73,27 @@ func (in *Input) Oldest() time.Time {
 		in.waits = [2]wait{in.waits[1]}
 	}
 	oldest := now
+	if first := in.waiting.Front(); first != nil {
+		oldest = first.Value.(time.Time)
+	}
 	for _, w := range in.waits {
 		if now.Before(w.until) && w.came.Before(oldest) {
 			oldest = w.came
 		}
 	}
 	return oldest
+}
+
+// list notes that bytes which came at some time are in the queue, until done is called.
+func (in *Input) list(came time.Time) (done func()) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	listed := in.waiting.PushBack(came)
+	return func() {
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		in.waiting.Remove(listed)
+	}
 }
 
 func (in *Input) waited(came time.Time) {
@@ -114,25 +135,37 @@ func (c *Conn) Read(buffer []byte) (n int, err error) {
 			return n, err
 		}
 	}
-	turn := in.join(c.caller)
+	turn := in.join(c.caller, c.countRead())
 	behind := turn != nil || time.Since(came) >= aheadEvery
 	if behind {
 		c.readAhead()
 	}
 	var inTurn time.Duration
 	if turn != nil {
+		defer in.list(c.unansweredSince(came))() // until its delay is noted, which a beat must have before it clears a poll
+		resume := c.deadlines.pause(c.Conn)
 		inTurn = c.claim.wait(func() { <-turn })
+		resume()
 	}
+	since := c.unansweredSince(came)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.came = came; came.Before(c.answered) {
-		came = c.answered
-	}
+	c.came = came
 	if behind {
-		in.waited(came)
-		c.noteDelay(time.Since(came), inTurn)
+		in.waited(since)
+		c.noteDelay(time.Since(since), inTurn)
 	}
 	return n, err
+}
+
+func (c *Conn) countRead() precedence {
+	switch c.reads++; {
+	case c.reads == 1:
+		return newcomer
+	case c.reads%readsPerTurn == 1:
+		return inOrder
+	}
+	return begun
 }
 
 // readFresh waits for bytes. Of a trunk it takes what else has come too.
@@ -161,6 +194,16 @@ func (c *Conn) noteAnswered() {
 		defer c.mu.Unlock()
 		c.answered = time.Now()
 	}
+}
+
+// unansweredSince returns from when some bytes have waited for the process.
+func (c *Conn) unansweredSince(came time.Time) time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if came.Before(c.answered) {
+		return c.answered
+	}
+	return came
 }
 
 func (c *Conn) takeAhead(buffer []byte) (n int, came time.Time) {

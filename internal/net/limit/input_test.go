@@ -75,13 +75,13 @@ func TestAMomentsCrowdDoesNotKeepIdleProcessorsFromReading(t *testing.T) {
 		var room atomic.Int64
 		input := NewInput(&Queue{room: func() int { return int(room.Load()) }})
 		input.idle = func() bool { return room.Load() > 0 }
-		first, began := input.join(Remote("192.0.2.1:1")), time.Now()
+		first, began := input.join(Remote("192.0.2.1:1"), inOrder), time.Now()
 		room.Store(leastCrowd)
 		var readers sync.WaitGroup
 		for range 4 * leastCrowd {
 			readers.Go(func() {
 				for range 50 {
-					if turn := input.join(Remote("192.0.2.2:1")); turn != nil {
+					if turn := input.join(Remote("192.0.2.2:1"), inOrder); turn != nil {
 						<-turn
 					}
 				}

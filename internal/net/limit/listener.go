@@ -94,6 +94,9 @@ type Conn struct {
 	caller   Caller
 	trunk    atomic.Pointer[trunk]
 	claim    *claim
+	// Only the connection's reader uses reads.
+	reads     uint64
+	deadlines deadlines
 
 	mu       sync.Mutex
 	hold     *Hold

@@ -76,7 +76,7 @@ func (q *Queue) wait(ctx context.Context, allowance *Allowance, caller Caller, r
 	if q == nil {
 		return nil
 	}
-	called := q.join(allowance, caller, rank)
+	called := q.join(allowance, caller, rank, inOrder)
 	if called == nil {
 		return nil
 	}
@@ -96,8 +96,19 @@ func (q *Queue) wait(ctx context.Context, allowance *Allowance, caller Caller, r
 	}
 }
 
+// A precedence orders the waits of one caller.
+type precedence int
+
+const (
+	inOrder precedence = iota
+	// The latest newcomer has every other turn, if it has only just come. So a backlog that a crowd has left delays nobody who comes after it.
+	newcomer
+	// What has begun goes before all else, and cannot leave the queue.
+	begun
+)
+
 // join returns nil if there is no need to wait.
-func (q *Queue) join(allowance *Allowance, caller Caller, rank uint64) chan struct{} {
+func (q *Queue) join(allowance *Allowance, caller Caller, rank uint64, as precedence) chan struct{} {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if !q.looking {
@@ -112,9 +123,14 @@ func (q *Queue) join(allowance *Allowance, caller Caller, rank uint64) chan stru
 		go q.look()
 	}
 	called := make(chan struct{})
-	if rank == 0 {
+	switch {
+	case as == begun:
+		q.turns.push(allowance, caller, begun, called)
+	case as == newcomer:
+		q.turns.push(allowance, caller, called).newUntil = time.Now().Add(stale)
+	case rank == 0:
 		q.turns.push(allowance, caller, called)
-	} else {
+	default:
 		at := sort.Search(len(q.ranked), func(i int) bool { return q.ranked[i].rank > rank })
 		q.ranked = slices.Insert(q.ranked, at, rankedCall{rank, called})
 	}
@@ -165,30 +181,42 @@ type turns struct {
 	key      any
 	order    list.List // of *turns
 	branches map[any]*list.Element
+	// newUntil is set for a newcomer's leaf, and newestNext for its parent.
+	newUntil   time.Time
+	newestNext bool
 }
 
-func (t *turns) push(path ...any) {
+// push returns the new leaf.
+func (t *turns) push(path ...any) *turns {
 	if len(path) == 0 {
-		return
+		return t
 	}
 	if t.branches == nil {
 		t.branches = map[any]*list.Element{}
 	}
 	if t.branches[path[0]] == nil {
-		t.branches[path[0]] = t.order.PushBack(&turns{key: path[0]})
+		if t.branches[path[0]] = t.order.PushBack(&turns{key: path[0]}); path[0] == begun {
+			t.order.MoveToFront(t.branches[begun])
+		}
 	}
-	t.branches[path[0]].Value.(*turns).push(path[1:]...)
+	return t.branches[path[0]].Value.(*turns).push(path[1:]...)
 }
 
 // pop removes the leaf whose turn it is, and returns its key.
 func (t *turns) pop() any {
-	first := t.order.Front()
-	if first == nil {
+	next := t.order.Front()
+	if next == nil {
 		return t.key
 	}
-	t.order.MoveToBack(first)
-	defer t.prune(first)
-	return first.Value.(*turns).pop()
+	if next.Value.(*turns).key != begun {
+		if last := t.order.Back(); t.newestNext && time.Now().Before(last.Value.(*turns).newUntil) {
+			next = last
+		}
+		t.newestNext = !t.newestNext
+		t.order.MoveToBack(next)
+	}
+	defer t.prune(next)
+	return next.Value.(*turns).pop()
 }
 
 // remove reports whether the leaf was still there.
