@@ -191,7 +191,7 @@ None gave a wrong sum, a fork or an unwarned loss. Each was read in its trace.
 | A replica falls silent, lags or restarts, and a poll has 3 s or less from its draw to its close | 13 | 44000355, 44064208, 73028185 | [known](bugs/election-after-a-late-draw.md), and pinned |
 | A replica lies while another has a fault | 8 | 44001725, 44064393, 74020524 | pinned. Bundles, shares or a gateway's start wait for seconds. Three lost five voters between them, when a further fault then lasted until the last moment. One named live members in a window of 8 s |
 | A lone replica outlives everybody | 5 | 44014298 | [known](bugs/lone-replica-outlives-everybody.md) |
-| A dead shard's ballots fill a gateway that has room for six | 1 | 44077101 | new, and pinned. They hold it for W, and the other shard then died too. Room that is shared out by shard might mend it, and was not tried |
+| A dead shard's ballots fill a gateway that has room for six | 1 | 44077101 | new, and pinned. They hold it for W, and the other shard then died too. Since mended: of several shards, none may hold as much as is free |
 | Gateways are up only while the ledger is out | 1 | 44010075 | [the checker was wrong](checkers-allowances.md), as in 44047036 |
 
 Seed 43020536 was the checker's too, but not for its election, as we had guessed. Its gateways all came back 0.9 s before the close, and the checker looked for their faults only from the close on.

@@ -11,4 +11,5 @@
 **Test.** `go test ./internal/node/gateway/casting -run TestStubsOfSomePollsShutNoOtherOut`.
 
 **Stubs that keep coming** were then found, by an independent reading of this page, to shut a fifth poll out all the same. Now a poll with less than its share takes the place of such a voter, if that has nothing under way and over a minute until the close (`TestStubsThatKeepComingShutNoOtherPollOut`).
-Nearer their close the voters keep their places, since they hold tickets. So polls in their last minute can still fill the memory, and the one that is shut out warns.
+At first, voters nearer their close kept their places, since they hold tickets, so polls in their last minute could still fill the memory.
+Now they lose them too, but their poll is not cleared until W after they are due back. That takes one time for the poll, and no memory for the voter (`TestPollsInTheirLastMinuteShutNoOtherOut`).

@@ -1,18 +1,20 @@
 # Four waits at gateways and boxes
 
-**Open.** Reviews had found the first three by reading, and a large run showed the last. Each now has a test that is expected to fail. The options were weighed, and none was built.
+**Open.** Reviews had found the first three by reading, and a large run showed the last. The second is mended. Each of the others has a test that is expected to fail.
 
 ## A flood over HTTP/2 holds seals
 
 A gateway clears no poll while bytes from before its close wait to be parsed, for up to V. `TestBugAStrangersFloodOverHTTP2PassesForWaitingVoters` shows that this holds for a connection with no voter in 500 requests. It tests the reader alone: a whole gateway also has to be short of processors, which simulated time cannot be. That 32 such connections use up the memory for reading ahead has no test.
 
-Not waiting for such a connection would lose the first voter behind a proxy, with no warning.
+Not waiting for such a connection would lose the first voter behind a proxy, with no warning. To read less ahead of it would date that voter late. Their stub cannot be told from the flood until all before it is parsed, so this stays open.
 
 ## Ballots that boxes refuse keep others waiting
 
-A store that every box refuses is repeated for W, and keeps its part of the gateway's window. In `TestBugBallotsThatBoxesRefuseKeepOtherPollsWaiting`, 300 ballots of a poll that had filled the quota made another poll's receipt take 2.9 s.
+A store that every box refuses is repeated for W, and kept its part of the gateway's window. In what is now `TestBallotsThatBoxesRefuseKeepNoOtherPollWaiting`, 300 ballots of a poll that had filled the quota made another poll's receipt take 2.9 s.
 
 To free the window at the first refusal would lift its bound just when boxes lag and refuse for a moment. To drop the ballots at once would lose those whose voters have left, since a box's `Overloaded` does not say whether it will last.
+
+**Fix.** A store that is refused for a quota leaves the window, and is still repeated. Its polls get no room at that gateway meanwhile, so no more pile up, and at most one more window is set aside so.
 
 ## Calls wait after a cut
 

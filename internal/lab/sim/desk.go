@@ -209,6 +209,7 @@ func (g *gateway) setTerms(p *poll, whole bool) {
 	if record.GetKeyed() == nil || !g.core.SetTerms(p.job, awaited.Terms{ClosesMs: record.ClosesMs(), Ended: hasEnded(record), Whole: whole}) {
 		return
 	}
+	g.queue.Expect(record.Requested.Shard)
 	for _, b := range slices.Clone(g.ballots) {
 		if b.poll == p && g.core.Standing(b.who, b.firstMs) != awaited.Timely {
 			g.release(b, awaited.Empty)

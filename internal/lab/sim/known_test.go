@@ -23,10 +23,7 @@ func TestBugALiarBesideAnotherReplicasFaultHoldsWorkUp(t *testing.T) {
 	playSeeds(t, DrawHarsh, 44001725, 44021756, 44061350, 44064393, 44074094, 44079317)
 }
 
-// The only gateway has room for six ballots. The second shard fails just as the first gives its room back.
-func TestBugADeadShardsBallotsFillASmallGateway(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+// The only gateway has room for six ballots. The second shard fails W after the first.
+func TestADeadShardsBallotsLeaveASmallGatewayRoom(t *testing.T) {
 	playSeeds(t, DrawHarsh, 44077101)
 }

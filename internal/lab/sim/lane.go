@@ -46,7 +46,7 @@ func (l *lane) freeSettled() {
 			return false
 		}
 		for range batch {
-			l.g.queue.Free(1)
+			l.g.queue.Free(l.shard, 1)
 		}
 		return true
 	})

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 // Times in these stories are milliseconds from the close.
@@ -383,10 +382,29 @@ func wantAShareBesideFourPolls(t *testing.T, beforeClose int64) {
 
 func TestStubsThatKeepComingShutNoOtherPollOut(t *testing.T) { wantAShareBesideFourPolls(t, 100_000) }
 
-func TestBugPollsInTheirLastMinuteTakeEveryPlace(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestAVoterWhosePlaceIsTakenHoldsTheSealUntilTheyAreDueBack(t *testing.T) {
+	s := usual(t).until(-100)
+	s.stub(ann)
+	pause := s.Pause(ann, Timely, time.Hour, 1).Milliseconds()
+	s.cfg.Voters = 1
+	s.want(s.freePlace() && s.find(ann) == nil, "her place is freed")
+	s.until(-100+pause+w-2*stepMs).says(1, 1)
+	s.upload(ann, -100)
+	s.Taken(1, ann.Serial, 0, false)
+	s.until(pause+w).says(0, 0)
+}
+
+func TestADatedBeatListsNoPollForTheLagAlone(t *testing.T) {
+	s := usual(t).until(-5 * v)
+	s.ReadMs()
+	s.SetLag(time.Second)
+	s.until(500).says(0, 0)
+	s.want(s.ReadMs() == closeMs-500 && s.Rest(closeMs+s.now, time.Second, 0) == 0, "the beat clears no later close, and another follows soon")
+	s.SetLag(2 * v * time.Millisecond)
+	s.until(v).says(0, 1)
+}
+
+func TestPollsInTheirLastMinuteShutNoOtherOut(t *testing.T) {
 	wantAShareBesideFourPolls(t, 10_000)
 }
 

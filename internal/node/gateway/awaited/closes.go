@@ -66,6 +66,16 @@ func (c *Core) closeDue() {
 	}
 }
 
+// readUntil moves on the time up to which requests have been read. The polls that this passes may have some voter to give up.
+func (c *Core) readUntil(ms int64) {
+	from := slot{ms: c.readMs + 1}
+	if c.readMs = max(c.readMs, ms); c.isDated {
+		for _, p := range c.closed.Ascend(btreemap.GE(from), btreemap.LT(slot{ms: c.readMs + 1})) {
+			c.file(p)
+		}
+	}
+}
+
 // NextCloseMs returns the soonest close that is still to come, or [Never].
 func (c *Core) NextCloseMs() int64 { return c.ahead.firstMs() }
 

@@ -53,7 +53,7 @@ func playOutage(grace time.Duration) (last time.Duration) {
 			rows[now+store] = q.Take(0, served, math.MaxInt)
 		}
 		for _, who := range rows[now] {
-			q.Free(0)
+			q.Free(0, 0)
 			if core.Taken(who.Poll, who.Serial, 0, false); who.Poll < closing {
 				last = at(now).Sub(at(closes))
 			}

@@ -84,11 +84,12 @@ func untilDone(ctx context.Context, ballots []*Ballot) (context.Context, context
 // storeOrSplit returns nil if it has seen the ballots to their end in some other way. A box signs for all of a
 // store or for none. So ballots to which different boxes object part ways, and one poll cannot hold up the rest.
 func (l *lane) storeOrSplit(ctx context.Context, ballots []*Ballot, answered func()) *stored {
+	var putBack func()
 	for began := time.Now(); ctx.Err() == nil; {
 		if ballots = unsettled(ballots); len(ballots) == 0 {
 			break
 		}
-		kept, byObjectors := l.store(ctx, ballots)
+		kept, byObjectors, overQuota := l.store(ctx, ballots)
 		switch {
 		case kept != nil || ctx.Err() != nil:
 			return kept
@@ -106,10 +107,32 @@ func (l *lane) storeOrSplit(ctx context.Context, ballots []*Ballot, answered fun
 			return nil
 		case l.overdue(began):
 			l.cfg.Source.Drop(ballots, api.Refuse(api.Reason_REASON_UNAVAILABLE, "too few ballot boxes would keep this ballot"))
+		case overQuota && putBack == nil && l.aside.Load() < int64(l.cfg.Window):
+			putBack = l.setAside(ballots)
+			defer putBack()
+			answered()
 		}
 		sleep.For(ctx, l.cfg.Patience)
 	}
 	return nil
+}
+
+// setAside is for ballots that wait for a quota at the boxes, which is no sign that those are busy. Other
+// polls may have their part of the window, and their own get no room meanwhile, so no more pile up.
+func (l *lane) setAside(ballots []*Ballot) (putBack func()) {
+	l.aside.Add(int64(len(ballots)))
+	lifts := map[uint64]func(){}
+	for _, b := range ballots {
+		if lifts[b.Row.Job] == nil {
+			lifts[b.Row.Job] = l.cfg.Source.Bar(b.Row.Job)
+		}
+	}
+	return func() {
+		l.aside.Add(-int64(len(ballots)))
+		for _, lift := range lifts {
+			lift()
+		}
+	}
 }
 
 func (l *lane) send(ctx context.Context, kept *stored, logRead uint64, try int) ([]api.Reason, error) {

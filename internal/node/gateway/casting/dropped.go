@@ -44,6 +44,9 @@ func newPeers() *peers {
 func (ps *peers) notePoll(record *api.Job) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
+	if hasEnded(record) {
+		delete(ps.unsealed, record.Id)
+	}
 	if hasEnded(record) || ps.unsealed[record.Id] {
 		return
 	}
@@ -69,12 +72,16 @@ func (ps *peers) noteListed(gateways []genesis.Gateway) {
 func (ps *peers) untold(listed []genesis.Gateway, known func(uint64) *api.Job) (doors []logbook.Door) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
+	isDropped := func(door logbook.Door) bool { return !hasKey(listed, []byte(door.Gateway)) }
+	if !slices.ContainsFunc(slices.Collect(maps.Keys(ps.lastPoll)), isDropped) {
+		return nil // as nearly always, with no walk over the polls
+	}
 	maps.DeleteFunc(ps.unsealed, func(id uint64, _ bool) bool { return known(id) == nil || hasEnded(known(id)) })
 	first := slices.Min(slices.AppendSeq([]uint64{^uint64(0)}, maps.Keys(ps.unsealed)))
 	for door, last := range ps.lastPoll {
 		if last < first {
 			delete(ps.lastPoll, door)
-		} else if !hasKey(listed, []byte(door.Gateway)) {
+		} else if isDropped(door) {
 			doors = append(doors, door)
 		}
 	}

@@ -16,17 +16,26 @@ import (
 // attest adds the evidence to a beat, or as much of it as the rules in force can take.
 func (d *desk) attest(beat *api.Beat) {
 	d.book.Advance(beat.TimeMs)
-	if d.attestedMs = d.book.UntilMs(); !d.env.edition.isAtLeast(genesis.ServiceEdition) {
+	if d.attestedMs = d.wholeUntilMs(); !d.env.edition.isAtLeast(genesis.ServiceEdition) {
 		// One beat that was taken is not enough, since its replica may drop it.
 		beat.Unreachable = d.book.Unreachable(d.toldMs)
 		return
 	}
 	beat.Service = d.book.Service()
+	beat.Service.UntilMs = d.attestedMs
 	beat.Service.ShardsOut, beat.Service.ShardsCrowded = d.troubledShards()
 }
 
+// wholeUntilMs is the latest close that a beat could clear now.
+func (d *desk) wholeUntilMs() int64 {
+	if !d.env.edition.isAtLeast(genesis.ServiceEdition) {
+		return d.book.UntilMs()
+	}
+	return min(d.book.UntilMs(), d.core.ReadMs())
+}
+
 // hasEvidence reports whether that has come for which the last beat kept a poll from being cleared.
-func (d *desk) hasEvidence() bool { return d.core.ClosesIn(d.attestedMs+1, d.book.UntilMs()) }
+func (d *desk) hasEvidence() bool { return d.core.ClosesIn(d.attestedMs+1, d.wholeUntilMs()) }
 
 // review says whether the run serves, and of which polls it has no evidence.
 // If it has read all of the log, it also forgets what can bear on no seal.

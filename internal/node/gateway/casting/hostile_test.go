@@ -11,7 +11,6 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/node/box"
@@ -85,10 +84,7 @@ func TestBallotsThatAreNeverTakenStopNoOtherPoll(t *testing.T) {
 	})
 }
 
-func TestBugBallotsThatBoxesRefuseKeepOtherPollsWaiting(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestBallotsThatBoxesRefuseKeepNoOtherPollWaiting(t *testing.T) {
 	small := func(_ *bubble.Node, c *box.Config) { c.Tunables = box.Defaults(); c.Tunables.Quota = 1 }
 	run(t, bubble.Config{Gateways: 1, Box: small}, func(r *rig) {
 		hostile, p := r.poll(time.Hour), r.poll(time.Minute)
