@@ -204,7 +204,7 @@ func (g *gateway) store() bool {
 		return false
 	}
 	v, inHand := g.queue.Take(0, 1, math.MaxInt)[0], g.inHand
-	g.queue.Free(0)
+	g.queue.Free(0, 0)
 	if !v.isDone() {
 		g.spare, g.storeShare = g.spare-g.Costs.Store, g.storeShare-g.Costs.Store
 	}

@@ -92,7 +92,7 @@ func (p *Policy) hear(until time.Time) {
 // Unconnected notes that a request has had no connection for [Policy.ConnectWait]. It stays open.
 // Only the first gateway is left for that: a second one that was slow to connect would be a crowd's reason to try a third.
 func (p *Policy) Unconnected(name Request, now time.Time) {
-	if g, r := p.find(name); r.unread() && len(p.tried) == 1 && !g.answers {
+	if g, r := p.find(name); r.unread() && name.Gateway == p.tried[0] && !g.answers {
 		g.silentAt = now
 	}
 }
