@@ -7,6 +7,7 @@ import (
 	"context"
 	"net/http/httptrace"
 	"net/textproto"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,9 +23,9 @@ const (
 	unknownRoundTrip = 80 * time.Millisecond
 	// uploadSilence is for a carrier that has begun to read. On a thin link its reports are far apart, and a second copy would slow the first.
 	uploadSilence = 2 * time.Second
-	// longestTrust is how long after the upload a carrier is counted on, whatever it says.
-	longestTrust = 3 * time.Second
-	// In a rush a box that is well may be slow even to say so, and each copy adds to the load.
+	// longestTrust is how long after the upload a carrier is counted on, whatever it says, unless others are as slow.
+	longestTrust = 2 * time.Second
+	// In a rush a box that is well may be slow even to say so, and each copy adds to the load. So does that of a dealing, which is in no hurry.
 	rushStretch = 4
 )
 
@@ -41,20 +42,23 @@ type Delivery struct {
 	First uint32
 	// Heard, if set, is given every message of every carrier. It may be called concurrently, and just after Carry has returned.
 	Heard func(keeper uint32, response *api.CarryResponse)
+	// Assured, if set, is called in the same way while so many boxes are at work on the piece that one must be honest.
+	// Until the time that it is given, the shard is only busy, and a copy by any other way would add to that.
+	Assured func(until time.Time)
 }
 
 // Carry returns nil once a carrier says that the ledger has taken the piece. It returns a lasting refusal once most
 // boxes have given one, and otherwise goes on until ctx ends. One box is enough for TooLate, which is how all spare work ends.
 // No answer proves anything: only the log does.
 func (s *Shard) Carry(ctx context.Context, d Delivery) error {
-	c := &carrying{Delivery: d, shard: s, until: make([]time.Time, len(s.boxes))}
+	c := &carrying{Delivery: d, shard: s, patience: s.carrierPatience(d), until: make([]time.Time, len(s.boxes)), working: make([]time.Time, len(s.boxes))}
 	first, refusals := d.Job, 0
 	if d.First > 0 {
 		first = uint64(d.First - 1)
 	}
 	var refusal, failure error
 	err := hedge.Run(ctx, hedge.Call[struct{}]{
-		Peers: s.Health.From(first), Health: s.Health, Patience: s.carrierPatience(), Vouched: c.vouched,
+		Peers: s.Health.From(first), Health: s.Health, Patience: c.patience, Vouched: c.vouched,
 		Ask: func(ctx context.Context, peer int) (struct{}, error) { return struct{}{}, c.ask(ctx, peer) },
 		Weigh: func(peer int, _ struct{}, err error) hedge.Verdict {
 			switch {
@@ -116,9 +120,9 @@ func (s *Shard) noteRoundTrip(took time.Duration) {
 	s.roundTrip.Store(int64(max(min(took, time.Second), 1)))
 }
 
-func (s *Shard) carrierPatience() time.Duration {
+func (s *Shard) carrierPatience(d Delivery) time.Duration {
 	silence := carrierSilence
-	if s.Health.Rush.Load() {
+	if s.Health.Rush.Load() || len(d.Attachment) > rpc.LargeBody {
 		silence *= rushStretch
 	}
 	return silence + 2*cmp.Or(time.Duration(s.roundTrip.Load()), unknownRoundTrip)
@@ -127,21 +131,39 @@ func (s *Shard) carrierPatience() time.Duration {
 // carrying is a delivery under way.
 type carrying struct {
 	Delivery
-	shard *Shard
+	shard    *Shard
+	patience time.Duration
 
 	mu sync.Mutex
 	// until is how long each box is counted on for the progress that it has shown.
 	until []time.Time
+	// working is by when each box that has the piece is to speak again.
+	working []time.Time
 }
 
 // vouched never looks further ahead than one patience, so that the race sees it when an upload's long allowance ends early.
 func (c *carrying) vouched(peer int) time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if soon := time.Now().Add(c.shard.carrierPatience()); soon.Before(c.until[peer]) {
-		return soon
+	until := slices.MaxFunc([]time.Time{c.until[peer], c.assuredUntil()}, time.Time.Compare)
+	return slices.MinFunc([]time.Time{until, time.Now().Add(c.patience)}, time.Time.Compare)
+}
+
+// assuredUntil needs c.mu held.
+func (c *carrying) assuredUntil() time.Time {
+	return slices.SortedFunc(slices.Values(c.working), time.Time.Compare)[c.shard.quorum-1]
+}
+
+// hear notes that a box is to speak again within some time, and is counted on by itself for no more than trust.
+func (c *carrying) hear(peer int, within, trust time.Duration) {
+	c.mu.Lock()
+	now := time.Now()
+	c.working[peer], c.until[peer] = now.Add(within), now.Add(min(within, trust))
+	assured := c.assuredUntil()
+	c.mu.Unlock()
+	if c.Assured != nil && assured.After(now) {
+		c.Assured(assured)
 	}
-	return c.until[peer]
 }
 
 func (c *carrying) countOn(peer int, d time.Duration) {
@@ -152,13 +174,12 @@ func (c *carrying) countOn(peer int, d time.Duration) {
 
 // ask sends the piece to one box, and follows it to the end.
 func (c *carrying) ask(ctx context.Context, peer int) error {
-	defer c.countOn(peer, 0)
+	defer c.hear(peer, 0, 0)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	patience := c.shard.carrierPatience()
 	uploading := func() { c.countOn(peer, uploadSilence) }
 	ctx = httptrace.WithClientTrace(hedge.OnMove(ctx, uploading), &httptrace.ClientTrace{
-		GotConn:        func(httptrace.GotConnInfo) { c.countOn(peer, patience) },
+		GotConn:        func(httptrace.GotConnInfo) { c.countOn(peer, c.patience) },
 		Got1xxResponse: firstOnly(uploading),
 	})
 	stream, err := c.shard.boxes[peer].work.Carry(ctx, &api.CarryRequest{Shard: c.shard.number, Write: c.Write, Attachment: c.Attachment})
@@ -174,9 +195,9 @@ func (c *carrying) ask(ctx context.Context, peer int) error {
 			arrived = time.Now()
 		}
 		if said.Step == api.CarryResponse_STEP_UNSPECIFIED { // it is stuck
-			c.countOn(peer, 0)
+			c.hear(peer, 0, 0)
 		} else {
-			c.countOn(peer, min(patience+time.Since(arrived), longestTrust-time.Since(arrived)))
+			c.hear(peer, c.patience+time.Since(arrived), longestTrust-time.Since(arrived))
 		}
 		if c.Heard != nil {
 			c.Heard(uint32(peer+1), said)

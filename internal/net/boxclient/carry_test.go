@@ -102,19 +102,20 @@ func TestAPieceGoesToTheNextBoxOnlyWithoutProgress(t *testing.T) {
 		want   api.Reason
 	}{
 		"quick":          {first: works(0), asked: 1, within: roundTrip},
-		"busy":           {first: works(2500 * ms), asked: 1, within: 2500*ms + roundTrip},
+		"busy":           {first: works(1900 * ms), asked: 1, within: 1900*ms + roundTrip},
 		"on a thin link": {first: works(0), uploadTakes: 5 * time.Second, asked: 1, within: 6 * time.Second},
 		"paused":         {paused: true, asked: 1, within: patience + nextBox},
 		"silent":         {first: fallsSilent(received), asked: 2, within: roundTrip + patience + nextBox},
 		"stuck":          {first: fallsSilent(received, 0), asked: 2, within: patience + nextBox},
-		"busy for good":  {first: works(time.Hour), asked: 2, within: roundTrip + 3*time.Second + nextBox},
+		"busy for good":  {first: works(time.Hour), asked: 2, within: roundTrip + 2*time.Second + nextBox},
+		"all are busy":   {first: works(time.Minute), others: works(time.Minute), asked: 2, within: time.Minute + roundTrip},
 		"too late":       {first: refuses(api.Reason_REASON_TOO_LATE), asked: 1, within: roundTrip, want: api.Reason_REASON_TOO_LATE},
 		"one says false": {first: refuses(api.Reason_REASON_BAD_PROOF), asked: 2, within: roundTrip + nextBox},
 		"two say false":  {first: refuses(api.Reason_REASON_BAD_PROOF), others: refuses(api.Reason_REASON_BAD_PROOF), asked: 2, within: roundTrip + nextBox, want: api.Reason_REASON_BAD_PROOF},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				network, g := memnet.New(roundTrip), &genesis.Genesis{Replicas: make([]genesis.Replica, 3)}
+				network, g := memnet.New(roundTrip), &genesis.Genesis{Signers: 2, Replicas: make([]genesis.Replica, 3)}
 				t.Cleanup(func() { network.Close(); time.Sleep(time.Hour) })
 				if g.Shards = make([]genesis.Shard, 1); test.others == nil {
 					test.others = works(0)
@@ -126,7 +127,7 @@ func TestAPieceGoesToTheNextBoxOnlyWithoutProgress(t *testing.T) {
 					hosts = append(hosts, network.NewHost())
 					box.serve(t.Context(), hosts[i], g.Shards[0].Boxes[i].Address, identity)
 				}
-				member, piece := network.NewHost(), boxclient.Delivery{Job: 7, Attachment: make([]byte, 400<<10)}
+				member, piece := network.NewHost(), boxclient.Delivery{Job: 7, Attachment: make([]byte, 200<<10)}
 				shard, _ := boxclient.New(g, transport.Dialer{Network: member.Dial}, nil).Shard(0)
 				if err := shard.Connect(t.Context(), piece.Job); err != nil {
 					t.Fatal(err)

@@ -84,6 +84,13 @@ func (c *Carrier) Run(ctx context.Context) {
 	lanes.Wait()
 }
 
+func (c *Carrier) laneOf(dealings bool) *lane {
+	if dealings {
+		return c.dealings
+	}
+	return c.shares
+}
+
 // during bounds a call, and ends it if the box stops.
 func (c *Carrier) during(ctx context.Context, longest time.Duration) (context.Context, func()) {
 	ctx, cancel := context.WithTimeout(ctx, longest)

@@ -24,6 +24,8 @@ type parcel struct {
 	*holder.Piece
 	history
 	progress *Progress
+	// discount takes it out of its lane's backlog.
+	discount func()
 	// round is nil unless it is a share that may be combined early.
 	round *round
 	// checking is how long the check took, with its wait for a processor.
@@ -52,20 +54,26 @@ func (c *Carrier) Carry(ctx context.Context, request *api.CarryRequest, progress
 	if err != nil {
 		return err
 	}
+	l := c.laneOf(piece.Named.Kind == api.Worked_KIND_DEALING)
+	if settled, err := c.awaitRoom(ctx, l, piece, progress); settled {
+		return err
+	}
 	leave, err := c.awaitTurn(ctx, piece, progress)
 	if leave == nil {
 		return err
 	}
 	defer leave()
+	discount := l.backlog.enter()
+	defer discount()
 
 	began := time.Now()
 	if err := c.cfg.Holder.Check(ctx, piece, request.Attachment); err != nil {
 		return err
 	}
 	progress.reach(api.CarryResponse_STEP_CHECKED)
-	p := parcel{Piece: piece, history: history{alone: piece.Named.Lasting}, progress: progress, checking: time.Since(began)}
-	if piece.Named.Kind == api.Worked_KIND_DEALING {
-		return c.deliver(ctx, c.dealings, p)
+	p := parcel{Piece: piece, history: history{alone: piece.Named.Lasting}, progress: progress, discount: discount, checking: time.Since(began)}
+	if l == c.dealings {
+		return c.deliver(ctx, l, p)
 	}
 	return c.deliverShare(ctx, p)
 }
@@ -73,6 +81,18 @@ func (c *Carrier) Carry(ctx context.Context, request *api.CarryRequest, progress
 // bare drops whatever no signature covers, with which a member could swell or spoil a command.
 func bare(signed *api.SignedWrite) *api.SignedWrite {
 	return &api.SignedWrite{Signer: signed.GetSigner(), Write: signed.GetWrite(), Signature: signed.GetSignature()}
+}
+
+// awaitRoom holds back a piece whose poll prefers another box, while this one is slow.
+func (c *Carrier) awaitRoom(ctx context.Context, l *lane, piece *holder.Piece, progress *Progress) (settled bool, err error) {
+	eased := l.backlog.slow()
+	if eased == nil || piece.Named.Job%uint64(c.cfg.Health.Len()) == uint64(c.cfg.Keeper-1) {
+		return false, nil
+	}
+	c.cfg.Metrics.heldBack.Inc()
+	progress.reach(api.CarryResponse_STEP_SPARE)
+	defer c.cfg.Holder.Waiting()()
+	return awaitLog(ctx, c.cfg.Holder, piece, eased, new(struct{}))
 }
 
 // awaitTurn lets through only as much as the poll needs. It returns no function if the log has settled the piece.
@@ -105,11 +125,15 @@ func (c *Carrier) awaitTurn(ctx context.Context, piece *holder.Piece, progress *
 // deliver tries until the log settles the piece. So the piece keeps its turn until the spares can see that they are not needed.
 func (c *Carrier) deliver(ctx context.Context, l *lane, p parcel) error {
 	for {
+		began := time.Now()
 		landed, settled, err := c.try(ctx, l, p)
 		if settled {
 			return err
 		}
-		next := p.after(landed)
+		next := p.after(landed, time.Since(began))
+		if landed.suspect {
+			p.discount() // or a few members could make the lane seem slow
+		}
 		if landed.err != nil {
 			sleep.Wake(p.progress.stuck)
 		}
@@ -184,12 +208,13 @@ type decision struct {
 }
 
 // after believes no box's objection, and no one replica. Where the log stays silent, it takes the same verdict twice in a row.
-func (h *history) after(o outcome) decision {
+func (h *history) after(o outcome, took time.Duration) decision {
 	h.tries, h.heldBy, h.alone = h.tries+1, o.heldBy, h.alone || o.suspect
 	if o.err != nil || o.verdict.Retryable() {
 		return decision{pause: min(hedge.LeastPause<<min(h.tries, 8), hedge.LongestPause)}
 	}
-	next := decision{pause: intake.WorkLag, final: h.answers > 0 && h.said == o.verdict}
+	// If the try was slow, so will the log be.
+	next := decision{pause: intake.WorkLag + took, final: h.answers > 0 && h.said == o.verdict}
 	if h.said, h.answers = o.verdict, h.answers+1; o.verdict != api.Reason_REASON_UNSPECIFIED {
 		next.verdict = api.Refuse(o.verdict, "the ledger did not take this work")
 	}

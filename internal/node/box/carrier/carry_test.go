@@ -146,7 +146,7 @@ func TestABoxThatFailsOrLiesIsPassedOver(t *testing.T) {
 					}
 					return nil, nil
 				}
-				for _, most := range []time.Duration{sharePatience + 3*roundTrip, 4 * roundTrip} {
+				for _, most := range []time.Duration{sharePatience + 4*roundTrip + lookAgain, 4 * roundTrip} {
 					id, began := r.open(decrypting, nil), time.Now()
 					r.wantTaken(r.send(r.piece(id, 1, "a"), nil), r.send(r.piece(id, 2, "a"), nil), r.send(r.piece(id, 3, "a"), nil))
 					if took := time.Since(began); took > most+gather {
@@ -156,6 +156,33 @@ func TestABoxThatFailsOrLiesIsPassedOver(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestBoxesThatAreAllBusyAreSentOneCopyMoreAndNoOthersPolls(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		r.box = func(ctx context.Context, _ uint32, request *api.StoreWorkRequest) (*api.StoreWorkResponse, error) {
+			return nil, sleep.For(ctx, min(time.Duration(len(request.Pieces)), 1)*7*time.Second)
+		}
+		var verdicts []<-chan error
+		pollFor := func(box uint64) uint64 {
+			for {
+				if id := r.open(decrypting, nil); id%3 == box {
+					return id
+				}
+			}
+		}
+		for range slowPieces {
+			verdicts = append(verdicts, r.send(r.piece(pollFor(0), 1, "a"), nil))
+			time.Sleep(gather)
+		}
+		time.Sleep(slowAfter)
+		verdicts = append(verdicts, r.send(r.piece(pollFor(1), 1, "a"), nil), r.send(r.piece(pollFor(0), 1, "a"), nil))
+		time.Sleep(5 * time.Second)
+		if _, stores := r.sent(); len(stores[2]) != slowPieces+1 || len(stores[3]) != 1 || r.checks != slowPieces+1 {
+			t.Errorf("it checked %d pieces, and sent the other boxes %d and %d stores", r.checks, len(stores[2]), len(stores[3]))
+		}
+		r.wantTaken(verdicts...)
+	})
 }
 
 func TestACarrierWhoseDiskHangsStillCarries(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 )
 
-// longestSilence bounds each half of a flight that has stopped moving, so that its words are still good when they arrive.
-const longestSilence = intake.HeldLife / 2
+// longestSilence bounds each half of a flight that has stopped moving. By then a box has given up, and a word has lapsed.
+const longestSilence = intake.HeldLife
 
 // fly gives each parcel one outcome. A batch with none is for results.
 func (c *Carrier) fly(ctx context.Context, batch []*parcel) {
@@ -33,10 +33,7 @@ func (c *Carrier) dispatch(ctx context.Context, batch []*parcel) {
 	if !isDealings(batch) {
 		c.rounds.expect()
 	}
-	gathered, err := c.gatherWords(ctx, batch)
-	for i, p := range batch {
-		p.heldBy = (p.heldBy | gathered.signers()) &^ gathered.objectors[i]
-	}
+	gathered, err := c.freshWords(ctx, batch)
 	if err == nil {
 		c.submit(ctx, batch, gathered.quorum())
 		return

@@ -10,7 +10,9 @@ import (
 
 // A lane drives the queue of one kind of work.
 type lane struct {
-	changed chan struct{}
+	changed  chan struct{}
+	patience patience
+	backlog  backlog
 
 	mu    sync.Mutex
 	queue queue

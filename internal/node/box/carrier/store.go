@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -15,10 +14,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/node/box/holder"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
-
-// A box has so long before another is asked too, beside twice what the checks took here. So a rush that slows all boxes adds no copies.
-const sharePatience, dealingPatience = 250 * time.Millisecond, time.Second
 
 var errFalseWord = errors.New("it gave a word that the ledger would not take")
 
@@ -27,53 +24,46 @@ var errFalseWord = errors.New("it gave a word that the ledger would not take")
 func (c *Carrier) gatherWords(ctx context.Context, batch []*parcel) (*words, error) {
 	ctx, cancel := hedge.WhileMovingUpTo(ctx, longestSilence, longestCarry)
 	defer cancel()
-	health, self, patience := c.cfg.Health, int(c.cfg.Keeper-1), patienceFor(batch)
-	gathered, s := newWords(health.Len(), c.cfg.Quorum, len(batch)), c.newStore(batch)
-	calls := make([]call, health.Len())
+	health, self, patience := c.cfg.Health, int(c.cfg.Keeper-1), &c.laneOf(isDealings(batch)).patience
+	gathered, s, a := newWords(health.Len(), c.cfg.Quorum, len(batch)), c.newStore(batch), newAttempt(batch)
+	defer patience.end(a)
 	var failure error
 	err := hedge.Run(ctx, hedge.Call[*api.StoreWorkResponse]{
 		Peers: health.From(uint64(self)), Insist: true, Health: health, Want: c.cfg.Quorum,
-		// A race multiplies its patience by the boxes that are asked together. Here each has the same, unless it seems dead.
-		Patience: patience / time.Duration(c.cfg.Quorum),
-		Vouched: func(box int) time.Time {
-			if began := calls[box].began.Load(); began != nil && !health.IsSuspect(box) && began.Add(patience).After(calls[box].vouchedUntil()) {
-				return began.Add(patience)
-			}
-			return calls[box].vouchedUntil()
-		},
+		Patience: lookAgain, // the rest is for the lane to say
+		Vouched:  func(box int) time.Time { return patience.until(a, box, health.IsSuspect(box), time.Now()) },
 		Ask: func(ctx context.Context, box int) (*api.StoreWorkResponse, error) {
-			calls[box].began.Store(new(time.Now()))
-			if box == self {
+			if patience.ask(a, box, time.Now()); box == self {
 				word, err := c.cfg.Holder.Keep(ctx, s.pieces)
 				return &api.StoreWorkResponse{Word: word}, err
 			}
-			return c.ask(hedge.OnMove(ctx, calls[box].move), box, s)
+			return c.ask(hedge.OnMove(ctx, func() { patience.move(a, box, time.Now()) }), box, s)
 		},
 		Weigh: func(box int, response *api.StoreWorkResponse, err error) hedge.Verdict {
-			began := calls[box].began.Swap(nil)
-			switch {
-			case err != nil:
-				failure = err
-				gathered.fail(box)
+			for _, other := range patience.answer(a, box, response.GetWord() != nil, time.Now()) {
+				health.Shun(other)
+			}
+			if err != nil {
+				failure, response = err, nil
 				health.Shun(box)
 				health.Check(box)
-				return hedge.Retry
-			case response.Word == nil:
-				gathered.object(box, response.Verdicts)
-				return hedge.Drop
-			case !gathered.sign(response.Word):
-				return hedge.Drop
-			case !gathered.enough():
-				return hedge.Keep
 			}
-			for other := range calls {
-				if asked := calls[other].began.Load(); asked != nil && began.Sub(*asked) >= patience {
-					health.Shun(other) // it was outrun by one that was asked because it was late
+			return gathered.take(box, response)
+		},
+		GiveUp: func() bool {
+			dead := uint32(0)
+			for box := range health.Len() {
+				if patience.seemsDead(a, box, health.IsSuspect(box), time.Now()) {
+					dead |= 1 << box
 				}
 			}
-			return hedge.Done
+			if gathered.blocked(dead) {
+				for _, p := range batch {
+					sleep.Wake(p.progress.stuck)
+				}
+			}
+			return gathered.hopeless(dead)
 		},
-		GiveUp: func() bool { return gathered.hopeless(c.dead(calls)) },
 	})
 	if gathered.quorum() != nil {
 		return gathered, nil
@@ -81,39 +71,18 @@ func (c *Carrier) gatherWords(ctx context.Context, batch []*parcel) (*words, err
 	return gathered, api.Refuse(api.Reason_REASON_UNAVAILABLE, "too few of the shard's boxes signed: %v", cmp.Or(failure, err))
 }
 
-func patienceFor(batch []*parcel) time.Duration {
-	patience, checking := sharePatience, time.Duration(0)
-	if isDealings(batch) {
-		patience = dealingPatience
-	}
-	for _, p := range batch {
-		checking = max(checking, p.checking)
-	}
-	return min(patience+2*checking, longestSilence/2)
-}
-
-// A call is one box's part in a store. Its times are nil until they come, and began is again once the box has answered.
-type call struct{ began, moved atomic.Pointer[time.Time] }
-
-func (c *call) move() { c.moved.Store(new(time.Now())) }
-
-// vouchedUntil counts on a box that a batch is still reaching. A second copy would share the link.
-func (c *call) vouchedUntil() time.Time {
-	if moved := c.moved.Load(); moved != nil {
-		return moved.Add(dealingPatience)
-	}
-	return time.Time{}
-}
-
-// dead returns the boxes that have failed a probe, and have had a fair time to answer all the same.
-func (c *Carrier) dead(calls []call) (set uint32) {
-	for box := range calls {
-		began := calls[box].began.Load()
-		if began != nil && c.cfg.Health.IsSuspect(box) && time.Since(*began) >= 2*sharePatience && time.Now().After(calls[box].vouchedUntil()) {
-			set |= 1 << box
+// freshWords renews words that have aged while a slow box was awaited, and might lapse on their way to the ledger.
+func (c *Carrier) freshWords(ctx context.Context, batch []*parcel) (gathered *words, err error) {
+	for range 2 {
+		gathered, err = c.gatherWords(ctx, batch)
+		for i, p := range batch {
+			p.heldBy = gathered.holders(i, p.heldBy)
+		}
+		if err != nil || !gathered.olderThan(c.cfg.Ledger.Now().Add(-intake.HeldLife/2).UnixMilli()) {
+			break
 		}
 	}
-	return set
+	return gathered, err
 }
 
 // A store is a batch as the boxes are asked for it. It does not change, since calls may outlast their flight.

@@ -2,9 +2,11 @@ package carrier
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
 )
 
 // words is what the boxes have said of one batch, and decides when that is enough. It has no I/O or clock.
@@ -15,32 +17,51 @@ type words struct {
 	picky bool
 
 	given []*api.WorkWord
-	// objectors has, for each piece, the boxes that refused it. failed has those whose last answer was no word.
-	objectors []uint32
-	failed    uint32
+	// objectors has, for each piece, the boxes that refused it. objected has all of those, and failed all whose last answer was no word.
+	objectors        []uint32
+	objected, failed uint32
 }
 
 func newWords(boxes, want, pieces int) *words {
 	return &words{boxes: boxes, want: want, picky: pieces == 0, objectors: make([]uint32, pieces)}
 }
 
-// sign reports whether a word counts toward what is wanted.
-func (w *words) sign(word *api.WorkWord) (counts bool) {
-	w.given, w.failed = append(w.given, word), w.failed&^(1<<(word.Keeper-1))
-	return w.counts(word)
+// take is given nil for a box that failed.
+func (w *words) take(box int, response *api.StoreWorkResponse) hedge.Verdict {
+	if response.GetWord() == nil {
+		return w.refuse(box, response)
+	}
+	switch w.given, w.failed = append(w.given, response.Word), w.failed&^(1<<box); {
+	case !w.counts(response.Word):
+		return hedge.Drop
+	case w.counted() < w.want:
+		return hedge.Keep
+	}
+	return hedge.Done
 }
 
-func (w *words) counts(word *api.WorkWord) bool { return !w.picky || !word.Behind }
-
-func (w *words) fail(box int) { w.failed |= 1 << box }
-
-func (w *words) object(box int, verdicts []api.Reason) {
-	w.fail(box)
-	for i, verdict := range verdicts {
+func (w *words) refuse(box int, response *api.StoreWorkResponse) hedge.Verdict {
+	if w.failed |= 1 << box; response == nil {
+		return hedge.Retry
+	}
+	w.objected |= 1 << box
+	for i, verdict := range response.Verdicts {
 		if verdict != api.Reason_REASON_UNSPECIFIED {
 			w.objectors[i] |= 1 << box
 		}
 	}
+	return hedge.Drop
+}
+
+func (w *words) counts(word *api.WorkWord) bool { return !w.picky || !word.Behind }
+
+// holders returns the boxes that have a piece's bytes, given those that had. One that objects to some pieces keeps the others.
+func (w *words) holders(piece int, had uint32) uint32 {
+	return (had | w.signers() | w.objected) &^ w.objectors[piece]
+}
+
+func (w *words) olderThan(ms int64) bool {
+	return slices.ContainsFunc(w.given, func(word *api.WorkWord) bool { return word.TimeMs < ms })
 }
 
 func (w *words) signers() (set uint32) {
@@ -59,20 +80,21 @@ func (w *words) counted() (n int) {
 	return n
 }
 
-func (w *words) enough() bool { return w.counted() >= w.want }
+// awaited counts the boxes that may yet sign, given those that seem dead.
+func (w *words) awaited(dead uint32) int {
+	return w.boxes - bits.OnesCount32(w.signers()|w.failed|dead)
+}
 
-// hopeless reports whether to stop waiting, given the boxes that seem dead.
+// blocked reports whether too few boxes seem able to sign.
+func (w *words) blocked(dead uint32) bool { return len(w.given)+w.awaited(dead) < w.want }
+
+// hopeless reports whether to stop waiting. A box that seems dead may only be busy, and to begin again
+// would waste what it has done. So it is given up only if there is something better to do.
 func (w *words) hopeless(dead uint32) bool {
-	awaited := 0
-	for box := range w.boxes {
-		if (w.signers()|w.failed|dead)>>box&1 == 0 {
-			awaited++
-		}
+	if len(w.given) >= w.want {
+		return w.counted()+w.awaited(dead) < w.want
 	}
-	if len(w.given)+awaited < w.want {
-		return true
-	}
-	return len(w.given) >= w.want && w.counted()+awaited < w.want
+	return w.blocked(0) || (w.objected != 0 && w.blocked(dead))
 }
 
 // quorum returns exactly Q words by rising keeper, or nil if there are too few.
