@@ -77,6 +77,12 @@ func (v *Verifier) PrepareClose(ctx context.Context, job *api.Job) error {
 	return err
 }
 
+// IsPrepared reports whether a job's shares can be checked without its dealings being read.
+func (v *Verifier) IsPrepared(job uint64) bool {
+	sum, kept := v.slices.Peek(job)
+	return kept && sum.verifiers != nil
+}
+
 func (v *Verifier) plainVerifier(ctx context.Context, job *api.Job, member int) (*bfv.ShareVerifier, error) {
 	sum, err := v.summed(ctx, job)
 	if err != nil {

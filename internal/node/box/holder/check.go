@@ -84,7 +84,7 @@ func (h *Holder) noteLack(ctx context.Context, p *Piece, err error) {
 
 // prove has a processor. By now the poll may have all that it needs, and the signer may have been caught out.
 func (h *Holder) prove(p *Piece, proof verify.Proof) error {
-	if _, err := h.Judge(p); err != nil {
+	if _, err := h.Judge(p); err != nil && !p.anyway {
 		return err
 	}
 	if err := h.liars.admit(p.Signer); err != nil {

@@ -23,6 +23,8 @@ type Piece struct {
 
 	id  [32]byte
 	job *api.Job
+	// anyway has it checked even if its poll does not need it.
+	anyway bool
 }
 
 // stage returns that in which its poll takes it.

@@ -59,8 +59,8 @@ func (h *Holder) sync(ctx context.Context, kind api.Worked_Kind, pieces []store.
 	return h.cfg.Store.Keep(ctx, pieces, expiresMs)
 }
 
-// StoreWork checks and syncs another box's pieces, and signs for all of them or none. If it refuses one it keeps none.
-// Its caller must have seen to it that the sender is a box of the shard.
+// StoreWork checks and syncs another box's pieces, and signs for all of them or none. If it refuses some it still
+// keeps the rest, which then need no bytes. Its caller must have seen to it that the sender is a box of the shard.
 func (h *Holder) StoreWork(ctx context.Context, request *api.StoreWorkRequest) (*api.StoreWorkResponse, error) {
 	response, err := h.storeWork(ctx, request)
 	if response.GetWord() == nil {
@@ -86,15 +86,21 @@ func (h *Holder) storeWork(ctx context.Context, request *api.StoreWorkRequest) (
 			checks.Go(func() { verdicts[i] = api.ReasonOf(rpc.Refusal(h.take(ctx, p, request.Pieces[i].Attachment))) })
 		}
 	}
-	if checks.Wait(); slices.ContainsFunc(verdicts, func(verdict api.Reason) bool { return verdict != sound }) {
+	checks.Wait()
+	passed := slices.DeleteFunc(slices.Clone(pieces), func(p *Piece) bool { return p == nil || p.Work == nil })
+	if len(passed) == 0 && len(pieces) > 0 {
 		return &api.StoreWorkResponse{Verdicts: verdicts}, nil
 	}
-	word, err := h.keep(ctx, pieces)
-	if !errors.Is(err, store.ErrLacking) {
-		return &api.StoreWorkResponse{Word: word}, err
+	switch word, err := h.keep(ctx, passed); {
+	case err == nil && len(passed) == len(pieces):
+		return &api.StoreWorkResponse{Word: word}, nil
+	case err == nil:
+		return &api.StoreWorkResponse{Verdicts: verdicts}, nil
+	case !errors.Is(err, store.ErrLacking):
+		return nil, err
 	}
 	for i, p := range pieces {
-		if p.Attachment == nil {
+		if verdicts[i] == sound && p.Attachment == nil {
 			verdicts[i] = api.Reason_REASON_NOT_FOUND
 		}
 	}
@@ -137,12 +143,22 @@ func (h *Holder) checkKind(pieces []*Piece) error {
 	return h.cfg.Store.Fit(kind)
 }
 
+// take checks even a share that the log has ceased to need, if that is quick. To refuse it would cost its whole batch another
+// round, just when several carriers are racing. The rules give each piece its own verdict.
 func (h *Holder) take(ctx context.Context, p *Piece, attachment []byte) error {
-	if err := h.place(ctx, p); err != nil {
-		return err
+	err := h.place(ctx, p)
+	if give := p.Write.GetGiveShare(); give != nil && len(give.AnchorHash) == 0 && (err == nil || isNeedless(err)) {
+		p.anyway = p.job.GetClosed() != nil && h.verifier.IsPrepared(p.job.Id)
 	}
-	if len(attachment) == 0 {
+	switch {
+	case err != nil && !p.anyway:
+		return err
+	case len(attachment) == 0:
 		return h.recall(p)
 	}
 	return h.Check(ctx, p, attachment)
+}
+
+func isNeedless(err error) bool {
+	return api.ReasonOf(err) == api.Reason_REASON_TOO_LATE || api.ReasonOf(err) == api.Reason_REASON_DUPLICATE
 }

@@ -124,10 +124,9 @@ func TestWhatIsRefused(t *testing.T) {
 		}
 
 		p.want("[Unspecified BadProof]", good, p.deal(2, good.Attachment))
-		if len(r.disk.kept) > 0 {
-			r.t.Error("a refused store left something on the disk")
+		if p.want(held, bare(good)); len(r.disk.kept) != 1 {
+			r.t.Error("a refused piece is on the disk")
 		}
-		p.want(held, good)
 		p.take(good)
 		p.want(held, good)
 		p.want("[Duplicate]", p.dealBy(1))
@@ -171,6 +170,23 @@ func TestAProofThatHeldDoesNotCoverAnotherValue(t *testing.T) {
 		p.want("[NotFound]", bare(p.give(1, share, nil)))
 		p.want("[BadProof]", p.give(1, share, nil))
 		p.want(held, bare(honest))
+	})
+}
+
+func TestAShareThatComesTooLateIsCheckedAndSpoilsNoBatch(t *testing.T) {
+	run(t, bfv.Toy, func(r *rig) {
+		p := r.draw(1).makeKey().close()
+		first, second, late, lie := p.shareBy(1), p.shareBy(2), p.shareBy(3), p.share(3)
+		p.want(held, first, second)
+		p.take(first, second)
+		if _, err := r.Open(r.t.Context(), late.Write); api.ReasonOf(err) != api.Reason_REASON_TOO_LATE {
+			r.t.Errorf("a carrier is told %v", err)
+		}
+		p.reach(api.Stage_STAGE_COMPLETE).want(held, late, p.shareBy(1))
+		lie.Value[0] ^= 1
+		p.want("[BadProof]", p.give(3, lie, nil))
+		time.Sleep(linger + 2*trimEvery)
+		p.want("[TooLate]", p.shareBy(2))
 	})
 }
 
