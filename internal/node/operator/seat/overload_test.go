@@ -65,12 +65,19 @@ func TestPollsSealedTogetherAreDecryptedIfProcessorsSuffice(t *testing.T) {
 	}
 }
 
-// With the time before the seal, 0.4 suffices. This is four fifths of that.
+// If the spares prepared too, it would take 0.4.
+func TestSparesLeaveProcessorsThatFallShortToTheSharesThatAreNeeded(t *testing.T) {
+	if missed, most := decryptTogether(0.32); missed > 0 {
+		t.Errorf("%d of %d polls missed their deadline, and %d shares were being made at once", missed, polls, most)
+	}
+}
+
+// This is four fifths of what suffices.
 func TestBugPollsSealedTogetherAllMissIfProcessorsFallShort(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
-	if missed, most := decryptTogether(0.32); missed > polls*2/3 {
+	if missed, most := decryptTogether(0.256); missed > polls*2/3 {
 		t.Errorf("%d of %d polls missed their deadline, and %d shares were being made at once", missed, polls, most)
 	}
 }

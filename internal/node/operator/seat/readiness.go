@@ -12,6 +12,9 @@ const noteDoublings = 10
 // preparingPause is the least for which a swamped ledger puts off the preparing of a share.
 const preparingPause = 5 * time.Second
 
+// slowPreparing is some fifty times what the preparing of a usual share takes with a processor to itself.
+const slowPreparing = time.Second
+
 // A readiness is what a member of a poll of version 3 remembers between the key and the total.
 type readiness struct {
 	// at is when to prepare a share for the present close, or zero if that is not settled yet.
@@ -50,14 +53,18 @@ func (s *Seat) shouldBePrepared() bool {
 		lead := records.PreparingLead(s.proved)
 		r.at = s.deadline().Add(s.upTo(lead*3/4) - lead)
 	}
-	if workingRank(s.proved, s.heard, s.member) >= s.firstToGo() {
+	rank := workingRank(s.proved, s.heard, s.member)
+	if rank >= s.firstToGo() {
 		return false
 	}
 	// A swamped ledger gains nothing from a quick share, and voters may need the same processors first.
 	if !r.begun && s.reached(r.at) && s.swamped() {
-		r.at = s.now.Add(preparingPause + s.upTo(preparingPause))
+		r.at, s.pressed = s.now.Add(preparingPause+s.upTo(preparingPause)), true
 	}
-	return s.reached(r.at)
+	if spare := rank >= int(s.proved.Spec().Threshold); spare && s.work.kind == Prepare && s.reached(s.work.began.Add(slowPreparing)) {
+		s.pressed = true
+	}
+	return rank < s.firstToGo() && s.reached(r.at)
 }
 
 // planToNoteAgain allows for a replica that drops a note, and so keeps the epoch key on the

@@ -43,3 +43,24 @@ func TestAShareIsPreparedOnlyOnceTheLedgerIsNotSwamped(t *testing.T) {
 		t.Errorf("it began %v before the close", closes.Sub(at))
 	}
 }
+
+func TestASpareThatCouldNotPrepareWaitsToBeCalled(t *testing.T) {
+	voting, closed := record(api.Stage_STAGE_VOTING), record(api.Stage_STAGE_DECRYPTING)
+	makeVersion3(voting, nil, false)
+	makeVersion3(closed, nil, false)
+	closes, threshold := time.UnixMilli(voting.ClosesMs()), int(voting.Spec().Threshold)
+	for _, swamped := range []bool{false, true} {
+		for _, member := range []int{threshold, threshold + 1} {
+			s := seat.New(seat.Config{
+				Operator: []byte{byte(member)}, Secrets: func(*api.Job) seat.Secrets { return seat.Secrets{Key: true, Opening: true} },
+				RoundTrip: func() time.Duration { return 0 }, Swamped: func() bool { return swamped },
+				SpareDelay: 250 * time.Millisecond, Random: rand.New(rand.NewPCG(1, 0)),
+			})
+			s.Step(seat.News{Heard: voting, Proved: voting}, closes.Add(-10*time.Second))
+			actions := s.Step(seat.News{Heard: closed, Proved: closed}, closes)
+			if goes := slices.ContainsFunc(actions, func(a seat.Action) bool { return a.Kind == seat.Share }); goes != (!swamped || member == threshold) {
+				t.Errorf("swamped %v: member %d does %v", swamped, member, actions)
+			}
+		}
+	}
+}
