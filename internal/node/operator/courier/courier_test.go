@@ -104,11 +104,13 @@ func (r *rig) connections() (toReplicas, toBoxes int) {
 
 func (r *rig) addressOf(box *bubble.Node) string { return r.Genesis.Shards[0].Boxes[box.Index].Address }
 
+const decryptWindow = time.Minute
+
 // poll plays one to its result, and returns its longest stage of work.
 func (r *rig) poll() (longest time.Duration) {
 	r.t.Helper()
 	spec := r.Spec(40 * time.Second)
-	spec.KeygenWindowMs, spec.DecryptWindowMs = 30_000, 60_000
+	spec.KeygenWindowMs, spec.DecryptWindowMs = 30_000, decryptWindow.Milliseconds()
 	p := r.Request(spec)
 	must(p.Vote(0, voting.Answer{2}))
 	result := p.Result()
@@ -223,12 +225,6 @@ func TestWorkGetsThroughWhateverEveryCarrierSays(t *testing.T) {
 		"false shares": func(_ context.Context, s stream) error {
 			return s.Send(&api.CarryResponse{Step: api.CarryResponse_STEP_TAKEN, Shares: []*api.Share{{Member: 99}, {}}})
 		},
-		"spare, for ever": func(ctx context.Context, s stream) (err error) {
-			for ; err == nil && ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
-				err = s.Send(&api.CarryResponse{Step: api.CarryResponse_STEP_SPARE})
-			}
-			return err
-		},
 		"nothing": func(ctx context.Context, _ stream) error {
 			<-ctx.Done()
 			return nil
@@ -249,6 +245,22 @@ func TestWorkGetsThroughWhateverEveryCarrierSays(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Enough boxes that are at work on a piece include an honest one, unless too many lie. Even then the poll completes.
+func TestBoxesThatAreOnlyBusyAreGivenHalfOfTheTime(t *testing.T) {
+	t.Parallel()
+	play(t, 1, func(r *rig) {
+		r.pose(&falseBox{carry: func(ctx context.Context, s *connect.ServerStream[api.CarryResponse]) (err error) {
+			for ; err == nil && ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+				err = s.Send(&api.CarryResponse{Step: api.CarryResponse_STEP_RECEIVED})
+			}
+			return err
+		}})
+		if took := r.poll(); took < decryptWindow/3 || took > decryptWindow*2/3 {
+			r.t.Errorf("the members turned to the replicas after %v", took)
+		}
+	})
 }
 
 // A forger gives answers that are well formed and false.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -74,6 +75,9 @@ func (s *sending) carry(ctx context.Context, shard *boxclient.Shard) {
 			s.combine(carrying, shard, keeper, response.Shares)
 		}
 	}
+	var assured atomic.Pointer[time.Time]
+	assured.Store(new(time.Time))
+	delivery.Assured = func(until time.Time) { assured.Store(&until) }
 	upload := func() error {
 		go func() {
 			// Too late is how a spare piece ends. Any other refusal sends it to the replicas at once.
@@ -95,13 +99,18 @@ func (s *sending) carry(ctx context.Context, shard *boxclient.Shard) {
 		upload()
 	}
 	context.AfterFunc(ctx, giveUp)
-	sleep.For(carrying, s.patience(s.Errand))
+	// While an honest box is at work on the piece, the replicas could only add to its load. If every member
+	// turned to them once the queue was a few seconds long, that would never get shorter.
+	last := s.halfway()
+	for wait := s.patience(s.Errand); wait > 0 && sleep.For(carrying, wait) == nil; {
+		wait = min(time.Until(*assured.Load()), time.Until(last))
+	}
 }
 
 // awaitUpload reports false if the piece stands still, or has used half of its time on the way.
 func (s *sending) awaitUpload(ctx context.Context, moved, arrived <-chan struct{}) bool {
 	patience := s.patience(s.Errand)
-	for last := time.Now().Add(s.Deadline.Sub(s.ledger.Now()) / 2); ; {
+	for last := s.halfway(); ; {
 		select {
 		case <-moved:
 		case <-time.After(min(patience, time.Until(last))):
@@ -113,6 +122,9 @@ func (s *sending) awaitUpload(ctx context.Context, moved, arrived <-chan struct{
 		}
 	}
 }
+
+// halfway returns the moment, by this machine's clock, at which half of the time that is left will have passed.
+func (s *sending) halfway() time.Time { return time.Now().Add(s.Deadline.Sub(s.ledger.Now()) / 2) }
 
 // combine reports no failure, since the members publish as ever once the ledger shows the shares.
 func (s *sending) combine(ctx context.Context, shard *boxclient.Shard, keeper uint32, shares []*api.Share) {
