@@ -46,5 +46,5 @@ func (l *Link) Relay(ctx context.Context, work Relayed) error {
 // isOfBytes picks out the refusals that only a box can give, since no replica checks the work.
 func isOfBytes(err error) bool {
 	reason := api.ReasonOf(err)
-	return reason == api.Reason_REASON_BAD_PROOF || reason == api.Reason_REASON_MALFORMED
+	return reason == api.Reason_REASON_BAD_PROOF || reason == api.Reason_REASON_MALFORMED || reason == api.Reason_REASON_TOO_LARGE
 }
