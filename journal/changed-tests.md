@@ -923,3 +923,9 @@ None of these changes has had a second reader.
 
 `TestBugABoxWithMuchToFetchIsNotLevelInThePromisedTime` gave a box a link on which all of a poll's ballots need 40 s, but at 2 of 3 the box owed only those that it happened to sign for.
 It failed reliably only because a box also fetched the ciphertexts of polls that had just ended. Q is now 3 of 3, so it owes them all. Its assertion and limit are unchanged.
+
+## The replicas in edition 5
+
+- `TestAnEditionDoesNotWaitLongForABoxThatIsDown` wants edition 4, and no longer the latest, since edition 5 must wait for Q boxes. `TestEditionFiveBeginsAtAnyStageOfAPoll` holds that wait, and that a box beyond Q is not awaited.
+- `TestPresence` counted every leaf of an operator as a change of presence. It now passes over one that changes its edition and not its presence. The counts are the same.
+- `TestAJobsLife` wants the request's leaf to have the poll's edition.

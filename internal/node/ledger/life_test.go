@@ -91,7 +91,7 @@ func checkFinal(t *testing.T, c *cluster, final *api.GetJobResponse) {
 	t.Helper()
 	record := final.Job
 	milestones := []*api.Event{
-		{Kind: &api.Event_Requested{Requested: record.Requested}},
+		{Kind: &api.Event_Requested{Requested: record.Requested}, JobEdition: record.Edition},
 		{Kind: &api.Event_Drawn{Drawn: record.Drawn}},
 		{Kind: &api.Event_Keyed{Keyed: record.Keyed}},
 		{Kind: &api.Event_Sealed{Sealed: record.Sealed}},

@@ -183,9 +183,13 @@ func TestPresence(t *testing.T) {
 	}
 	eventually(t, "the silent operator is away again", func() bool { return isAway(silent) })
 
-	changes := map[string]int{}
+	changes, before := map[string]int{}, map[string]*api.Operator{}
 	for _, event := range c.wholeLog(0) {
-		changes[string(event.GetOperator().GetIdentity())]++
+		op, name := event.GetOperator(), string(event.GetOperator().GetIdentity())
+		if was := before[name]; was == nil || op.Edition == was.Edition || op.Away != was.Away { // a first heartbeat logs its edition
+			changes[name]++
+		}
+		before[name] = op
 	}
 	changesOf := func(m *member) int { return changes[string(keyfile.Public(m.key))] - 1 } // the first is its registration
 	if got := changesOf(silent); got != 3 {

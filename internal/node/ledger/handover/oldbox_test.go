@@ -72,6 +72,6 @@ func startAnOldBox(t *testing.T, before func(n *bubble.Network, wantAfter func(t
 
 func TestAnEditionDoesNotWaitLongForABoxThatIsDown(t *testing.T) {
 	upgradedButForItsBox(t, func(_ *testing.T, _ *bubble.Network, wantAfter func(time.Duration, uint32)) {
-		wantAfter(time.Minute, rules.LatestEdition)
+		wantAfter(time.Minute, rules.FourthEdition) // edition 5 does wait, since nothing works in it without Q boxes
 	})
 }
