@@ -3,7 +3,10 @@ package liar
 import (
 	"context"
 	"crypto/ed25519"
+	"io"
+	"log"
 	"net/http"
+	"net/http/httputil"
 	"sync"
 	"sync/atomic"
 
@@ -92,6 +95,12 @@ func (m *mask) serveCalls(mux *http.ServeMux) {
 	handle(apiconnect.NewLedgerServiceHandler(window{apiconnect.NewLedgerServiceClient(link, url, calling), &m.lies}, options))
 	handle(apiconnect.NewIntakeServiceHandler(intakeWindow{apiconnect.NewIntakeServiceClient(link, url, calling), &m.lies}, options))
 	handle(apiconnect.NewBoxServiceHandler(apiconnect.NewBoxServiceClient(link, url, calling), options))
+	hidden := &httputil.ReverseProxy{Transport: m, FlushInterval: -1, ErrorLog: log.New(io.Discard, "", 0), Rewrite: func(r *httputil.ProxyRequest) {
+		r.Out.URL.Scheme, r.Out.URL.Host = "https", m.hidden
+	}}
+	for _, service := range []string{apiconnect.WorkIntakeServiceName, apiconnect.WorkServiceName, apiconnect.ShareServiceName} {
+		handle("/"+service+"/", hidden)
+	}
 }
 
 // RoundTrip takes a caller's request to the process behind the mask.
