@@ -14,9 +14,7 @@ const (
 	linger    = 30 * time.Second
 	trimEvery = time.Second
 
-	// prepareAhead is how long before its close a job's share verifiers are made.
-	prepareAhead    = time.Minute
-	prepareInterval = 500 * time.Millisecond
+	rushInterval = 500 * time.Millisecond
 )
 
 // trimCaches keeps the caches to the jobs that are open, or that somebody is reading.
@@ -36,33 +34,15 @@ func (n *node) trimCaches(ctx context.Context) {
 	})
 }
 
-// prepareCloses sums the dealings and reads the anchors of the jobs that will soon
-// close, one job at a time, so that at the close there is nothing left to do but
-// check the shares. Every replica does, since a share may come to any.
-func (n *node) prepareCloses(ctx context.Context) {
-	prepared := map[uint64]int{} // how many anchors each job had by then
-	every(ctx, prepareInterval, func() {
-		soon := n.replica.Now().Add(prepareAhead).UnixMilli()
-		still, open := map[uint64]int{}, n.busyJobs()
-		n.rush.Store(isRush(open, n.replica.Now()))
-		for _, record := range open {
-			if record.Stage != api.Stage_STAGE_VOTING || record.ClosesMs() > soon || n.workIsAtBoxes() {
-				continue
-			}
-			// Once is enough: if the cache is too small for all, more would only churn it.
-			anchors, done := prepared[record.Id]
-			if done && anchors == len(record.Anchors) || n.ready() == nil && n.verifier.PrepareClose(ctx, record) == nil {
-				still[record.Id] = len(record.Anchors)
-			}
-		}
-		prepared = still
-	})
+// mindRush keeps up what the status says of a rush.
+func (n *node) mindRush(ctx context.Context) {
+	every(ctx, rushInterval, func() { n.rush.Store(isRush(n.busyJobs(), n.replica.Now())) })
 }
 
 // isRush reports whether the shares that are about due would keep one replica busy for
 // longer than the hop that it saves to send them all to the leader.
 func isRush(open []*api.Job, now time.Time) bool {
-	const ahead = 10 * prepareInterval
+	const ahead = 10 * rushInterval
 	due := 0
 	for _, record := range open {
 		if spec := record.Spec(); record.Keyed != nil && record.ClosesMs() < now.Add(ahead).UnixMilli() {

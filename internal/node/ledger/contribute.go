@@ -4,14 +4,13 @@ import (
 	"context"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/verify"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 	"github.com/quorumglass/quorumglass/internal/protocol/turnstile"
 )
 
-// contribute takes a member's dealing, anchor or share.
+// contribute takes a member's anchor, or before edition 5 its dealing or share.
 func (n *node) contribute(ctx context.Context, w *rulespb.Write, attachment []byte) (*api.Outcome, error) {
 	for {
 		if outcome, err := n.check(ctx, w); outcome != nil || err != nil {
@@ -39,14 +38,10 @@ func (n *node) contribute(ctx context.Context, w *rulespb.Write, attachment []by
 }
 
 func (n *node) proofOf(ctx context.Context, record *api.Job, member int, w *api.Write, attachment []byte) (verify.Proof, error) {
-	switch {
-	case w.GetDeal() != nil:
-		return n.verifier.Dealing(ctx, record, member, attachment)
-	case w.GetSetAnchor() != nil:
-		return n.verifier.Anchor(ctx, record, member, attachment)
+	if w.GetSetAnchor() == nil {
+		return n.proofOfWork(ctx, record, member, w, attachment)
 	}
-	give := w.GetGiveShare()
-	return n.verifier.Share(ctx, record, n.blobs.Total, member, len(give.AnchorHash) > 0, bfv.Share{Value: give.Value, Proof: attachment})
+	return n.verifier.Anchor(ctx, record, member, attachment)
 }
 
 // errMovedOn means that a job wants no more of a kind of work.

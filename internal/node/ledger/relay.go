@@ -8,13 +8,9 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/shards"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/watch"
-	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
-
-// workIsAtBoxes reports whether dealings and shares now go to the boxes, whenever their polls were requested.
-func (n *node) workIsAtBoxes() bool { return n.state.Summary().Edition >= genesis.FifthEdition }
 
 // relay takes a dealing or a share from a member that knows of no boxes, or cannot reach them.
 func (n *node) relay(ctx context.Context, w *rulespb.Write, attachment []byte) (*api.Outcome, error) {
