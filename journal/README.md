@@ -33,6 +33,7 @@ before this repository and is not in it.
 | [edition-5](edition-5.md) | its formats, with the options that were rejected, and how it is kept off |
 | [checkers-allowances](checkers-allowances.md) | which of the checkers' allowances were taken back, and why the rest stay |
 | [a-gateways-evidence](a-gateways-evidence.md) | how a gateway shows that it served through a close, and what it cannot show |
+| [replicas-in-edition-5](replicas-in-edition-5.md) | the index and the relay, a long line for draws, the applying thread, and syncs in a row |
 | [gateways-in-edition-5](gateways-in-edition-5.md) | how gateways tell of a dead shard, a crowd and a voter who is too heavy |
 | [gateway-3](gateway-3.md) | who a gateway awaits, its one queue, and what overload still costs |
 | [members-of-version-3](members-of-version-3.md) | when a member opens, notes and prepares, and how it learns of a moved close |
