@@ -62,9 +62,28 @@ func (s *script) open(request *rulespb.Command) uint64 {
 	for _, name := range operatorNames[:2] {
 		deal := s.write(name, &api.Write{Action: &api.Write_Deal{Deal: &api.Deal{Job: id, Hash: hashOf(fmt.Sprint(name, id))}}})
 		deal.GetWrite().KeyPart, deal.GetWrite().SlicesHash = make([]byte, bfv.Toy.KeySize()), hashOf(name)
-		s.accept(s.attested(deal, s.record(id), 1, 2, 3))
+		if s.machine.Summary().Edition < genesis.FifthEdition {
+			s.accept(s.attested(deal, s.record(id), 1, 2, 3))
+		} else {
+			s.accept(s.worded(&api.Work{Pieces: []*api.Work_Piece{s.piece(deal.GetWrite(), s.record(id))}}))
+		}
 	}
 	return id
+}
+
+func (s *script) piece(w *rulespb.Write, job *api.Job) *api.Work_Piece {
+	statement := must(records.AttachmentDigest(s.scope().Era, w, job))
+	return &api.Work_Piece{Write: w.Signed, Statement: statement[:], KeyPart: w.KeyPart, SlicesHash: w.SlicesHash}
+}
+
+// worded has Q boxes of shard 0 sign for some work.
+func (s *script) worded(work *api.Work) *rulespb.Command {
+	for keeper := uint32(1); keeper <= 4; keeper++ {
+		word := &api.WorkWord{Keeper: keeper, TimeMs: s.now.UnixMilli()}
+		word.Signature = ed25519.Sign(keyOf(boxName(0, keeper)), s.scope().WorkHeld(intake.WorkStoreOf(0, work.Pieces), word))
+		work.Words = append(work.Words, word)
+	}
+	return &rulespb.Command{Kind: &rulespb.Command_Work{Work: &rulespb.Work{Work: work}}}
 }
 
 func rowOf(job uint64, serial, turn uint32) *api.Row {

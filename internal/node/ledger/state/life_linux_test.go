@@ -19,7 +19,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/protocol/authority"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
-	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
@@ -124,22 +123,15 @@ func (r *rush) carried(write func(id uint64, member []byte) *api.Write) (command
 			if w.Id = new(records.WriteID(w.Signed))[:]; w.Write.GetDeal() != nil {
 				w.KeyPart, w.SlicesHash = make([]byte, bfv.Standard.KeySize()), hashOf("slices")
 			}
-			statement := must(records.AttachmentDigest(r.scope().Era, w, job))
-			work.Pieces = append(work.Pieces, &api.Work_Piece{Write: w.Signed, Statement: statement[:], KeyPart: w.KeyPart, SlicesHash: w.SlicesHash})
+			work.Pieces = append(work.Pieces, r.piece(w, job))
 		}
 		if job.Closed != nil {
 			publish := &api.Write{Action: &api.Write_Publish{Publish: &api.Publish{Job: id, Counts: []uint64{0, 0}}}}
 			work.Publishes = append(work.Publishes, r.signed(job.Drawn.Committee[0].Operator, publish))
 		}
-		if id%4 != 0 && id < uint64(r.polls) {
-			continue
+		if id%4 == 0 || id == uint64(r.polls) {
+			commands, work = append(commands, r.worded(work)), new(api.Work)
 		}
-		for keeper := uint32(1); keeper <= 4; keeper++ {
-			word := &api.WorkWord{Keeper: keeper, TimeMs: r.now.UnixMilli()}
-			word.Signature = ed25519.Sign(keyOf(boxName(0, keeper)), r.scope().WorkHeld(intake.WorkStoreOf(0, work.Pieces), word))
-			work.Words = append(work.Words, word)
-		}
-		commands, work = append(commands, &rulespb.Command{Kind: &rulespb.Command_Work{Work: &rulespb.Work{Work: work}}}), new(api.Work)
 	}
 	return commands
 }

@@ -57,7 +57,11 @@ func TestAnEditionThatCannotBeRunStoresNothing(t *testing.T) {
 	before := s.machine.dump()
 	var entries []replica.Entry
 	begin := func(edition uint32) *rulespb.Command { return s.edition(edition, edition, 1, 2, 3, 4) }
-	for i, command := range []*rulespb.Command{s.transfer("alice"), begin(rules.ThirdEdition), begin(rules.LatestEdition), begin(rules.LatestEdition + 1), s.transfer("op1")} {
+	commands := []*rulespb.Command{s.transfer("alice")}
+	for edition := uint32(rules.ThirdEdition); edition <= rules.LatestEdition+1; edition++ {
+		commands = append(commands, begin(edition))
+	}
+	for i, command := range append(commands, s.transfer("op1")) {
 		entries = append(entries, replica.Entry{Index: uint64(2 + i), Time: s.now, Command: must(authority.Encode(command))})
 	}
 	tx := &replica.Tx{Batch: s.machine.store.NewIndexedBatch()}
