@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -24,12 +25,14 @@ type chargeReader struct {
 	// charter is the last, if any. forgone has, by name, how much of eachKeeper came after a founder had left.
 	charter *api.Charter
 	forgone map[string]uint64
+	// others is read on the same way through the log.
+	others history.Leaves
 }
 
 // A stretch is what was found in some consecutive leaves.
 type stretch struct {
 	leaves uint64
-	// events are those with a charge or a charter.
+	// events are those with a charge or a charter, and those that [history.Leaves] takes.
 	events []*api.Event
 }
 
@@ -48,6 +51,10 @@ func (p *player) readCharges(ctx context.Context) ([]string, error) {
 		for _, s := range stretches {
 			r.leaves += s.leaves
 			for _, event := range s.events {
+				if history.IsOfLeaves(event) {
+					r.others.Add(event, p.log.Clock)
+					continue
+				}
 				charge := event.Charge
 				if charge == nil {
 					r.charter = event.GetEra().Charter
@@ -106,7 +113,7 @@ func (p *player) readStretch(ctx context.Context, from uint64, turn int) (s stre
 			if err := proto.Unmarshal(leaf.Data, event); err != nil {
 				return s, err
 			}
-			if event.Charge == nil && event.GetEra() == nil {
+			if event.Charge == nil && event.GetEra() == nil && !history.IsOfLeaves(event) {
 				continue
 			}
 			if event.Charge != nil && !chargeable(event) {

@@ -49,7 +49,7 @@ func (p *player) examine(ctx context.Context) {
 	if balances, err := p.balances(ctx); err != nil {
 		p.log.Troublef("%v", err)
 	} else {
-		balances.Final = true
+		balances.Final, balances.Leaves = true, p.charges.others
 		p.log.Add(history.Event{Balances: balances})
 	}
 	p.askReplicas(ctx, polls, 2)

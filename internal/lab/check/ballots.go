@@ -15,6 +15,7 @@ const (
 	notCounted   = "NotCounted"
 	overloaded   = "Overloaded"
 	alreadyVoted = "AlreadyVoted"
+	overWeight   = "OverWeight"
 )
 
 // receipts checks each answer that a voter got, and finds the acknowledged ballots.

@@ -116,6 +116,7 @@ type judge struct {
 	Judgement
 	history *history.History
 	plan    *plan.Plan
+	leaves  history.Leaves
 	// lastSighting is when the replicas had been asked for the last time.
 	lastSighting float64
 	// sendings holds when each submission was first sent, in order, once it is needed.
@@ -124,7 +125,7 @@ type judge struct {
 
 // History judges a whole run.
 func History(h *history.History) *Judgement {
-	j := &judge{history: h, plan: plan.New(h.Run.Workload)}
+	j := &judge{history: h, plan: plan.New(h.Run.Workload), leaves: leavesOf(h)}
 	j.liveness = newLiveness(h)
 	j.Quorum = j.quorum
 	j.gather()
@@ -140,6 +141,7 @@ func History(h *history.History) *Judgement {
 			j.moved(p)
 			j.result(p)
 			j.secrecy(p)
+			j.work(p)
 			j.seal(p)
 			j.silentLoss(p)
 			j.outcome(p)

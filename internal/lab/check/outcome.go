@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/lab/history"
@@ -33,7 +34,11 @@ type task struct {
 
 func (j *judge) keyGen(p *Poll) task {
 	drawn := *p.Record.Drawn
-	return task{"key", Span{drawn, min(drawn+p.Group.Windows.KeyGen, p.FirstCloses)}, drawn, keyGenTimeout, p.Record.Dealings, j.quorum, j.ledgerWhole}
+	t := task{"key", Span{drawn, min(drawn+p.Group.Windows.KeyGen, p.FirstCloses)}, drawn, keyGenTimeout, p.Record.Dealings, j.quorum, j.ledgerWhole}
+	if j.inFifthAt(t.window.To) { // dealings then go through its boxes
+		t.quorum, t.whole = j.quorumFor(p), j.wholeFor(p)
+	}
+	return t
 }
 
 func (j *judge) decryption(p *Poll) task {
@@ -125,7 +130,7 @@ func (j *judge) namesTheAbsent(p *Poll, t task) {
 
 func (j *judge) failedToDraw(p *Poll) {
 	r := p.Record
-	window := Span{r.Requested, min(r.Requested+j.history.Run.DrawWindow, p.FirstCloses)}
+	window := Span{r.Requested, min(r.Requested+cmp.Or(r.DrawWindow, j.history.Run.DrawWindow), p.FirstCloses)}
 	switch r.Failure {
 	case notEnoughOperators:
 		// An operator that was heard from in this time cannot have been marked away.

@@ -79,7 +79,7 @@ func (j *judge) betrayed(p *Poll, cast history.Cast) (betrayed bool) {
 }
 
 func (j *judge) hadItsChance(p *Poll, cast history.Cast, works spans) bool {
-	window := Span{cast.Sent, p.sealsBy(surelyOut(j.quorumFor(p)).complement())}
+	window := Span{cast.Sent, j.lastMoment(p, surelyOut(j.quorumFor(p)).complement())}
 	worksForIt := intersection(works, spans{{-forever, j.strandedAt(p, cast)}})
 	if worksForIt.covers(window) {
 		return true

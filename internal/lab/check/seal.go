@@ -54,13 +54,19 @@ func (j *judge) sealDue(p *Poll) float64 {
 		settled = max(settled, cast.Answered)
 	}
 	able := intersection(j.quorumFor(p), j.heldOpen().complement())
-	due, last := able.firstStretch(settled, sealWithin), p.sealsBy(j.quorumFor(p))
+	due, last := able.firstStretch(settled, sealWithin), j.lastMoment(p, j.quorumFor(p))
+	if j.hasNoTurnLeft(p) {
+		return min(j.quorumFor(p).firstStretch(settled, sealWithin), last)
+	}
 	inDoubt := Span{p.Closes, due}
 	if p.doubt() > 0 {
 		inDoubt.From -= steadyAfter + p.doubt()
 	}
-	for _, troubled := range j.troubled {
-		if troubled.touches(inDoubt) {
+	for gateway, troubled := range j.troubled {
+		switch {
+		case j.isLongDead(p, gateway, inDoubt.To):
+			due = max(due, able.firstStretch(settled, sealWithinIfStruck))
+		case troubled.touches(inDoubt):
 			due = max(due, able.firstStretch(settled, sealWithinIfStruck+p.doubt()))
 		}
 		if troubled.touches(inDoubt) || troubled.touches(Span{p.Closes - steadyAfter, p.Closes}) {
@@ -116,9 +122,21 @@ func (j *judge) seal(p *Poll) {
 		}
 	case *r.Sealed < p.Closes-tolerance:
 		j.violateIn(p, Timeliness, "was sealed at %.3f s, before its closing time of %.3f s", *r.Sealed, p.Closes)
-	case r.Warns() && !j.faultedBeforeSeal(p) && !j.overloaded(p) && !j.keptWaiting(p) && !p.hadSleepers():
+	case slices.ContainsFunc(r.Warnings, isOfNoGateway) && !p.refusedAny(overWeight):
+		j.violateIn(p, Receipts, "warns that it was full, and refused no ballot as %s", overWeight)
+	case !r.CutShort && !slices.ContainsFunc(r.Warnings, func(w history.Warning) bool { return !isOfNoGateway(w) }):
+	case !j.faultedBeforeSeal(p) && !j.overloaded(p) && !j.keptWaiting(p) && !p.hadSleepers():
 		j.violateIn(p, Receipts, "was cut short, with no fault and no overload; its seal names %+v", r.Warnings)
 	}
+}
+
+// isOfNoGateway tells the ledger's own count of the ballots that found a poll full.
+func isOfNoGateway(w history.Warning) bool { return w.Gateway == "" }
+
+func (p *Poll) refusedAny(reason string) bool {
+	return slices.ContainsFunc(p.Casts, func(cast history.Cast) bool {
+		return cast.Refusal == reason || slices.ContainsFunc(cast.Tries, func(try history.Try) bool { return try.Refusal == reason })
+	})
 }
 
 // faultedBeforeSeal reports whether a node that takes the poll's ballots

@@ -41,6 +41,8 @@ type world struct {
 	faults   []history.Fault
 	samples  []history.Sample
 	audit    history.Verdict
+	edition  int
+	leaves   history.Leaves
 }
 
 func operator(number int) string { return fmt.Sprintf("operator-%d", number) }
@@ -165,7 +167,7 @@ func (w *world) tooFewAt(t float64) {
 
 func (w *world) history() *history.History {
 	h := &history.History{
-		Run:      history.Run{Workload: w.workload, DrawCharge: drawCharge, DrawWindow: 30, AwayAfter: 30, Retention: 3600},
+		Run:      history.Run{Workload: w.workload, DrawCharge: drawCharge, DrawWindow: 30, AwayAfter: 30, Retention: 3600, Edition: w.edition},
 		Requests: []history.Request{{Sent: 1, Answered: 1.1, Account: "requester", Fee: fee, Job: 1}},
 		Opened:   []history.Opened{{At: 2}},
 		Casts:    w.casts,
@@ -206,7 +208,7 @@ func (w *world) history() *history.History {
 		after[payout.Account] += payout.Amount
 	}
 	h.Balances = []history.Balances{{Accounts: before}, {
-		Final: true, Accounts: after, Charged: map[string]uint64{"requester": drawCharge}, TimesCharged: map[string]uint64{"requester": 1},
+		Final: true, Leaves: w.leaves, Accounts: after, Charged: map[string]uint64{"requester": drawCharge}, TimesCharged: map[string]uint64{"requester": 1},
 	}}
 	return h
 }

@@ -238,6 +238,9 @@ type Counted struct {
 
 // Balances are those of every account, before the first request or at the end.
 type Balances struct {
+	// Leaves comes with the final ones, since the whole log is read for those.
+	Leaves Leaves `json:"leaves,omitzero"`
+
 	Final    bool              `json:"final"`
 	Accounts map[string]uint64 `json:"accounts"`
 	// Charged is all that the log had charged each of them by then.

@@ -18,6 +18,9 @@ type Record struct {
 	Failure string `json:"failure,omitempty"`
 	Shard   int    `json:"shard,omitempty"`
 
+	// DrawWindow is set if the request has one of its own.
+	DrawWindow float64 `json:"draw_window,omitempty"`
+
 	Requested float64  `json:"requested"`
 	Drawn     *float64 `json:"drawn,omitempty"`
 	Keyed     *float64 `json:"keyed,omitempty"`
@@ -47,7 +50,7 @@ type Record struct {
 
 // Warning is what a seal holds against one gateway.
 type Warning struct {
-	Gateway     string `json:"gateway"` // its URL
+	Gateway     string `json:"gateway"` // its URL, or none for the ledger's own count of ballots that found the poll full
 	Absent      bool   `json:"absent,omitempty"`
 	Unreachable bool   `json:"unreachable,omitempty"`
 	GivenUp     uint32 `json:"given_up,omitempty"`
@@ -119,6 +122,7 @@ func NewRecord(job *api.Job, clock Clock, names Names) Record {
 		Publisher: names.Of(job.GetFinal().GetPublisher()),
 		Refund:    job.GetPayment().GetRefund(),
 	}
+	r.DrawWindow = float64(job.Spec().GetDrawWindowMs()) / 1000
 	for _, member := range job.GetDrawn().GetCommittee() {
 		r.Committee = append(r.Committee, names.Of(member.GetOperator()))
 	}
