@@ -89,7 +89,14 @@ var ledgersLies = map[string]map[string]lie[*history]{
 			h.rechange(3, h.site.registrar, func(c *api.ChangeRoll) { c.UnlessVotedIn = []uint64{h.ID} })
 		}},
 
-		"a change by a withdrawn pass in edition 5": {audit.BallotAdded, "number 0 voted with a pass that had been withdrawn", func(h *history) { h.request().JobEdition = 5 }},
+		"a change by a withdrawn pass in edition 5": {audit.BallotAdded, "number 0 voted with a pass that had been withdrawn", func(h *history) {
+			h.put(h.revision(3), h.bundleOf(0, 1))
+			h.request().JobEdition = 5
+		}},
+		"which was allowed until then": {"", "", func(h *history) {
+			h.put(h.revision(3), h.bundleOf(0, 1))
+			h.request().JobEdition = 0
+		}},
 
 		"a withdrawn pass":                    {audit.BallotAdded, "withdrawn", func(h *history) { h.swap(2, 0, h.first(organising.Voter{Serial: 2}, 0)) }},
 		"a pass withdrawn before the request": {audit.BallotAdded, "withdrawn", func(h *history) { h.swap(1, 0, h.first(organising.Voter{Serial: 1}, 0)) }},

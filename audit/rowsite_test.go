@@ -132,11 +132,11 @@ func (s *rowSite) standingPoll() *rowPoll {
 	p.cast(p.first(organising.Voter{Serial: 1, Generation: 1}, 0), p.first(organising.Voter{Serial: 2, Generation: 1, Weight: 3}, 1), p.first(organising.Voter{Serial: 3, Group: 1}, 1))
 	p.cast(p.first(organising.Voter{Serial: 4, Group: 1}, 0))
 	p.cast(p.first(organising.Voter{Serial: 10, Group: 2}, 0))
-	s.changeRoll(&api.ChangeRoll{Roll: roll, Follows: 2}, 0)
 	for option := range 2 {
 		last = p.change(organising.Voter{}, last, option+1)
 		p.cast(last)
 	}
+	s.changeRoll(&api.ChangeRoll{Roll: roll, Follows: 2}, 0)
 	p.closeIn(4 * time.Second)
 	return p
 }
