@@ -929,3 +929,14 @@ It failed reliably only because a box also fetched the ciphertexts of polls that
 - `TestAnEditionDoesNotWaitLongForABoxThatIsDown` wants edition 4, and no longer the latest, since edition 5 must wait for Q boxes. `TestEditionFiveBeginsAtAnyStageOfAPoll` holds that wait, and that a box beyond Q is not awaited.
 - `TestPresence` counted every leaf of an operator as a change of presence. It now passes over one that changes its edition and not its presence. The counts are the same.
 - `TestAJobsLife` wants the request's leaf to have the poll's edition.
+
+## The rules take work only from boxes, and take contests
+
+None of these changes has had a second reader.
+
+- `TestUnbuiltFieldsAreRefused` is now `TestFieldsOfEdition5AreRefusedBeforeIt`. Its cases of editions 3 and 4 stand. Edition 5 takes those fields, and `contests_test.go` has what it refuses.
+- The rules' harness relays a dealing or a share as `Work` in edition 5, hides that leaf, and makes the leader's empty calls. No scenario's text has changed. One refusal in `keygen.txt` is held only to its reason there, since a piece's verdict has no words; editions 1, 2 and now 4 hold the words.
+- `TestOneEntrySealsAtMostTwoThousandPolls` deals by `Work`. The invariants count `ElectorateSet` as no milestone. `authority`'s test of lasting work attests the write's id, and refuses a word on the bare hash.
+- The audit's standing poll replaces voter 0's pass after their changes, since edition 5 refuses them otherwise. The old order is now forged, and must pass in edition 4 and fail in 5.
+- The simulation's stand-ins are pinned to edition 4.
+- The lab's checker is stricter in edition 5 about when a seal is due, and who holds work. It is looser in four ways, each of them a new rule: the key window needs the shard's quorum; a crowd that the log shows puts the last moment off; a poll may warn that it was full if it refused a ballot as `OverWeight`; and a request's own draw window replaces the network's.

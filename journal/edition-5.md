@@ -45,6 +45,8 @@ Editions 1 to 4 gave the same leaves, refusals and stored state as 3.1's rules, 
 - **A poll can be set aside** while it is open and short of its minimum, if its request has `may_set_aside`. Such a poll could be neither closed nor cancelled, so two late votes could carry a motion that the meeting had left behind.
   It is sealed first, since only a seal proves to a voter that a ballot was not taken, and then fails as `Cancelled`. It is a choice of the request because 3.1's audits fault a poll that was cancelled after a ballot.
   Asking also that its earliest close has passed was rejected: that refusal would not last, and a poll with no ballots can be cancelled at any time too.
+- **Attested dealings and shares are refused,** as `Unavailable`. A shard that has never carried work no longer counts as having served. Simply deleting that allowance would have excused dead members for the time
+  before the edition began, so the state keeps that moment.
 - **Work, and served time:** [below](#dealings-and-shares-at-the-boxes).
 - **The seal's three rules:** [below](#the-seal).
 - **No poll is sold into a shard that is out,** and the charge doubles later with each shard: [below](#requests).
@@ -93,6 +95,10 @@ All three hold for any poll that is open in edition 5. Neither audit changes: th
    On real nodes with one of two gateways dead, the seal came within a second of the close, where one whose gateway had just died waited 27 s.
 3. **G stops while over half of the listed gateways say that the shard is crowded,** for at most an hour or a quarter of the window, and never for a poll with gateways of its own. [The gateways' side](gateways-in-edition-5.md) adds a leaf that shows it.
 
+**The second rule narrows no promise, and stays.** Take two gateways. An honest one loses the ledger 40 s before the close, and goes on giving tickets. The other lies that its URL is dead.
+Edition 4 counts those voters if it is back within D. Edition 5 seals at the close, and only warns. But a ballot is [owed](../docs/promises.md#receipts) only while some gateway is neither cut off nor lying, and one such
+gateway blocks the rule. `TestOneSoundGatewayKeepsALiarFromSealingEarly` plays both cases. Asking for two witnesses was rejected: it would cost a network of two gateways the rule.
+
 A seal that has troubles also has, beside it in its leaf, the number of listed gateways that had none. With that a warning can say that the others served, which no output does yet.
 
 One entry seals at most 2,000 polls before their last moment, those with the earliest first.
@@ -135,28 +141,30 @@ it keeps the field, the digest holds, and it would print a contest's turnout of 
 | A new milestone | Members on 3.1 could not read the poll's end, and would keep its secret |
 | **Such a request has `version` 4** | **Chosen.** Every tool of 3.1 then says that it knows only up to 3. Its cryptography is version 3's |
 
-Operators on 3.1 cannot serve such a poll either. So a heartbeat that changes `Operator.edition` is to be logged, and one without it counts as away in that poll's registry.
+Operators on 3.1 cannot serve such a poll either. So a heartbeat that changes `Operator.edition` is logged, and one without it counts as away in that poll's registry.
 The rule for those who are away then bounds what that hands to a faction, and refuses the request if too few could work.
+One that falls back is believed at once, and then not raised again for the away time, since heartbeats are free and can be replayed. [Contests and bases](elections.md) have their own entry.
 
-**`Electorate`** lists the groups that a pass must be in, which its row's cell shows to the ledger and to both audits. Its size is in the request, which the registrar signs. `max_voters` is that size and some spare, so booking and price follow.
-A later size is a write of its own, `SetElectorate`. In `ChangeRoll` it would have made 3.1 fault the ordinary polls of the same roll. `unless_voted_in` already keeps a member who has voted from being moved.
+A network of processes in edition 5 ran five polls on one roll, which version 4's audits both passed. These are the exit codes of 3.1's own programs:
 
-**`Question.base`** has the weight that a majority is of, and whether that is of those present or of the roll. It is not in `Majority`, whose absence means "over half".
-If the counted ballots weigh more, as when members come late, their weight is used, so that a low figure cannot carry a motion.
+| The poll | `vote`, `poll show`, `results` | `audit`: live, quick, archive | Second verifier: archive, quick |
+|---|---|---|---|
+| An ordinary one | 0 | 0, 0, 0 | 0, 0 |
+| A contest, or with a base | 6: "knows only up to 3" | 6, 6, 1 | 1, 6 |
+| With a draw window | 0 | 6, 6, 1 | 1, 6 |
+| With an election in its details | 0 | 6, 6, 6 | 6, 6 |
 
-Texts in several languages, paper ballots and pictures have no format yet.
+So none passes a contest, but I had hoped for better words: some blame the gateway for a "wrong total". Two things cannot be mended from here. 3.1's `poll list`, which says that it proves
+nothing, gave the contest as 3 of 40 and not of 5. And its `audit log` faults a request with a field that it does not know as unsigned.
+
+## One encoding
+
+From edition 5 a command in any other encoding than its own is a tick, so the next edition need not [hide its fields](bugs/padded-command-parts-the-builds.md). Decoding cannot refuse it, since it does not know the edition, so it marks the entry.
+That costs one more encoding of each command. The library does not promise its order of fields, so a stored command of each kind pins it.
 
 ## What is left
 
-The rules refuse `draw_window_ms`, `electorate`, `base`, `SetElectorate` and version 4. Nothing sets `Operator.edition`, a box's `full` or the status's `fifth_edition_leaf`, or reads `GetBlobs`' poll number. Before the edition is turned on:
-
-- **Decide whether the seal's second rule may narrow a promise.** Take two gateways. An honest one loses the ledger 33 s before the close, and goes on giving tickets. The other lies that its URL is dead.
-  In edition 4 those voters are counted if it is back within D. In edition 5 the seal comes at the close, and only warns. Asking for two witnesses would keep the promise, and cost a network of two gateways the rule.
-- Take only a command's one encoding, or the next edition must [hide its fields](bugs/padded-command-parts-the-builds.md) as this one does.
+- Raise both constants, and delete `latestBegun`, `LatestIn` and the draft's case in `State.Halted`.
 - The ledger's count of `OverWeight` is of rows, so it has repeats, and keeps a voter who was later counted with a lower weight.
-- Let boxes pass over a `Worked` leaf with no piece. The leaf is logged before its first piece is added, and that can still fail.
-- Serve work.proto, and teach the replicas the index of work at boxes. Until then the retention would release blobs that were never kept.
-- Refuse attested dealings and shares as `Unavailable`, and delete the allowance in `State.unworked` for a shard that has never carried work. Its twin in `State.noteWorked` must go too, or the wait before a shard's first words is forgotten when they come.
-  The leader's empty call each second must land with the first carrier. Without it a shard that has once carried work counts as idle from then on, and no member is ever named.
-- Have the leader send an entry at once while cleared polls are left over from the 2,000.
-- In the lab's checker, drop D from `sealDue` for the seal's first two rules, allow for the third in `sealsBy`, and accept a `Trouble` with no gateway.
+- The simulation's stand-ins carry no work, and stay in edition 4. Only its runs on whole nodes play edition 5.
+- The outside check does not look at who holds work. The lab's checker does.

@@ -1,60 +1,57 @@
-# Elections in the tools
+# Elections: contests, and the formats around them
 
-## The problem
+A union's secretary tried nine regional seats as optional questions of one poll. Outsiders could answer them, and the loser was elected. Nine more polls would have meant a second link for everybody.
+The same trial wanted two languages, pictures, skipped questions and paper. Only the contest and the base needed a rule. [The formats](../docs/formats-3.md#contests) have what was built. The choices below were made by reasoning, unless they give a figure.
 
-Version 2.1 added up rightly, but knew no seats, costs or runoffs. Schulze's method gave other winners than the council's in 186 of 344 Scottish wards. In 478 of 563 budgets the funded projects were not simply the top ones,
-and 257 of the 617 with 20 to 200 projects could not be expressed. A real survey of 31 questions needed ten polls for one breakdown by race. Version 3's nodes could run all of these, and no tool could ask for them.
+## A contest
 
-## Choices
+`Electorate` lists the groups that a pass must be in. A row's cell shows that to the ledger and both audits. One check in `ballot.Poll` gives the same refusal to the voter's own program, gateways and boxes.
+A new `Reason` was rejected, since every caller already ends on `Ineligible`; its message names the cause.
 
-None of the alternatives was built, so they have no numbers.
+Nobody but the registrar knows how many members a group has, so the size is their word. `max_voters` is that and some spare, so booking, price and the default minimum follow.
+A later size is a write of its own. In `ChangeRoll` it would have made 3.1 fault the ordinary polls of the same roll.
 
-| Question | Chosen | Instead of |
+| Question | Chosen | Why not the other |
 |---|---|---|
-| Where winners are worked out | `records.Decide`, which the command, the console, the library and the audit all call | in the ledger, which would freeze each counting rule into an edition |
-| A voter's several groups | one text, `North \| 18-34`, in the field that held one group | a list, which would change the store, the register, three digests and the file of passes. Counting a weight's holders by cell also came with no change |
-| Weights with decimals | whole units, with the fewest decimals that hold the roll | always six, which widens every counter by 20 bits |
-| `1.200` | decimals only if another weight shows that, or the organiser asks for three | guessing by the file's separator, which could make one voter weigh a thousand times too much |
-| A tie for a ranking's first place | `tied`, as for every kind | version 2's `winners`, where one seat had two |
+| May the size fall? | No. It counts all who were ever in the contest, as a roll's turnout does | The registrar could lower it to the turnout, and close early |
+| When has everybody voted? | At that many ballots, if the size is of the roll's present revision | A newcomer's ballot would stand in for one who has yet to vote, if the console was killed between its two writes |
+| Does that also seal it at once, with no warning? | No. Only every number of the whole roll does | A size that was too low would shut voters out silently |
+| How does an audit see later sizes? | The seal's leaf has the last write | As milestones they would need a bound, and lengthen every proof |
 
-## Real ballots
+So an audit holds an early close exactly to the last size if that came first, and otherwise only to the request's. The audit of the whole log follows each size.
+A roll still has 64 groups in all its breakdowns, so 60 constituencies leave four. That bound is in the cryptography's admission, and was left alone.
 
-Each row is one run of `quorumglass-lab restage`: three replicas, two gateways, 6 of 11 members, the standard profile, and a process of `quorumglass vote` for each voter. All shared three cores of a busy virtual machine.
-Times are seconds. Those marked * overlapped another run's voting or a build.
+## A base
 
-| File | Ballots | `poll create` | one `vote` | all votes | `results` | `audit` | Against the published result |
-|---|--:|--:|--:|--:|--:|--:|---|
-| Shetland 2017, ward 4 | 973 | 1.2 | 0.14 | 35 | 0.13 | 1.0 | the same winners, quota and stages, to five decimals |
-| Eilean Siar 2017, ward 3 | 1,148 | 1.3 | 0.15 | 47 | 1.5* | 9.5* | likewise |
-| Sielce 2019, with a cap on cost | 1,439 | 0.7 | 0.09 | 45 | 0.9* | 6.1* | the same projects funded |
-| Grzegórzki 2023, top three | 1,997 | 0.9 | 0.09 | 74 | 0.7* | 7.4* | likewise |
-| Tysiąclecie 2024, points | 2,602 | 1.6 | 0.28 | 105 | 0.7* | 11.8* | likewise |
-| Men 2018: 28 questions, 4 breakdowns | 1,615 | 1.5 | 0.14 | 60 | 0.10 | 1.1 | the same 91 percentages, in the three single choices that were compared |
-| Non-voters 2020: 31 questions, 5 breakdowns | 5,836 | 1.8 | 0.07 | 184 | 0.13 | 4.0 | none was compared |
+`Question.base` has the weight that a majority is of. It is not in `Majority`, whose absence means "over half". If the counted ballots weigh more, as when members come late, their weight is used, so that a low figure cannot carry a motion.
 
-Six more were cast side by side on twelve crowded cores, with 9f6621f8. Each gave the published result, and passed its audit.
+## An election
 
-| File | Ballots | `results` | `audit` |
-|---|--:|--:|--:|
-| Highland 2017, ward 10 | 5,001 | 0.48 | 2.2 |
-| East Renfrewshire 2017, ward 4 | 10,203 | 0.67 | 4.0 |
-| Edinburgh 2017, ward 1 | 14,207 | 0.63 | 4.8 |
-| Burlington 2009 | 8,980 | 0.48 | 3.5 |
-| San Francisco 2010, district 10 | 18,001 | 1.16 | 6.4 |
-| Wawer 2020 | 5,452 | 0.08 | 1.8 |
+A voter must find their few contests among 60, in order, and know that none is hidden.
 
-Łódź 2022 was cast last: 90,494 ballots on 160 projects, in 46 minutes, on three or four cores that other tests shared. The voting was paused for four of them.
-Its 160 totals and 16 funded projects are the published ones. The result came 3.5 s after `poll close`, the audit took 32 s, and all the nodes kept 7.7 GB.
-We guessed that a wide ballot's proof was most of a vote's cost. A profile had 40% in the kernel, and Go's scheduler and collector next. With one thread and fewer collections for each voter's process, 600 votes took 10.6 s in place of 15.1, though only the slower run was profiled.
+| Option | Verdict |
+|---|---|
+| A record on the ledger | A rule, state and a new proof, for what no rule needs |
+| The last poll lists the others' numbers | Nothing would tell a voter who saw only the earlier ones that more were to come, and a failed contest could not be requested again |
+| A field of the request, which the agenda repeats | It needs the edition and upgraded gateways, and the list must still be somewhere |
+| **The same list in each poll's details, by title** | **Chosen.** Agendas and lists have titles already. For 62 contests it takes under 2 KB |
 
-Of the men's survey, `--cell-min 1` releases 8 groups of 12. In a second run all 1,604 published percentages of its questions, for those groups and for everyone, came out the same.
+It costs a voter two more round trips, for one poll's record and its details. Titles must differ. If a contest is requested again, readers should take the earliest that has not failed.
 
-Every released total was the sum of the file's ballots. The wards are from mggg/scot-elex, with gerrymulvenna/council17's transcribed stages, the budgets from Pabulib, and the surveys from FiveThirtyEight (CC BY 4.0).
-No command was slow enough to tune.
+## Languages, skips and pictures
 
-## What was not expected
+All are in the details, which the request's digest covers. A translation is laid over the poll's own texts, so candidates' names need not be repeated, and the result is held to any poll's limits.
+Only the Go audit adds up a translation's texts against the 32 KiB in all. A skipped question is an optional one that the page hides: a proof would need a new kind of ballot, and a voter who ignores the condition only answers a question that was not meant for them.
+Pictures are PNG or JPEG, known by their first bytes. SVG can hold scripts and fetch from third parties. Decoding them was rejected, since the two audits' decoders would differ.
 
-- **The default cell minimum withholds much of a real table.** Of the non-voters' 16 groups it released 11: the fifth breakdown went whole, and two groups of the fourth, each with over 1,300 ballots.
-  With `cell-min: 1` all 16 were released. Of the men's 12 groups it released 6.
-- Both surveys were run with `votes-may-show`, for their weights of four decimals.
-- A request with a transferable vote must say that it is unweighted, even if every weight is 1. The first one was refused for that, so the client's defaults now set it.
+## Paper
+
+| Option | Verdict |
+|---|---|
+| A write that strikes a voter off in several polls | It alone would leave their link good for the roll's other polls. But it needs a set in each job, proofs of fates, and more files in archives |
+| Totals in the log | The log would seem to vouch for them |
+| **A signed file, held against the sealed rows** | **Chosen.** It proves that nobody counts both ways, and is the same whenever the paper came |
+
+To strike somebody off while the election is open, raise their generation with `unless_voted_in`, and hold the new link back until its end. Until then they cannot vote online in the roll's other polls either.
+The registrar could sign two different returns, so a certificate should name the file. Only picks and motions take paper: other kinds' counters could be added, but not counted by hand.
+Both audits gave the same verdicts on 13 returns and 15 false details, and on 8 histories of a contest.
