@@ -229,8 +229,10 @@ type CarryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// A replica leaves it out to have the shard show that it serves.
-	Write         *SignedWrite `protobuf:"bytes,2,opt,name=write,proto3" json:"write,omitempty"`
-	Attachment    []byte       `protobuf:"bytes,3,opt,name=attachment,proto3" json:"attachment,omitempty"`
+	Write      *SignedWrite `protobuf:"bytes,2,opt,name=write,proto3" json:"write,omitempty"`
+	Attachment []byte       `protobuf:"bytes,3,opt,name=attachment,proto3" json:"attachment,omitempty"`
+	// How long the caller bears with silence at first. The carrier speaks no more often than that needs.
+	PatienceMs    uint32 `protobuf:"varint,4,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -284,6 +286,13 @@ func (x *CarryRequest) GetAttachment() []byte {
 		return x.Attachment
 	}
 	return nil
+}
+
+func (x *CarryRequest) GetPatienceMs() uint32 {
+	if x != nil {
+		return x.PatienceMs
+	}
+	return 0
 }
 
 // Each shows progress. None proves anything: only the log does.
@@ -1077,13 +1086,15 @@ const file_quorumglass_v1_work_proto_rawDesc = "" +
 	"\x06keeper\x18\x01 \x01(\rR\x06keeper\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
 	"\x06behind\x18\x03 \x01(\bR\x06behind\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"w\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"\x98\x01\n" +
 	"\fCarryRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x121\n" +
 	"\x05write\x18\x02 \x01(\v2\x1b.quorumglass.v1.SignedWriteR\x05write\x12\x1e\n" +
 	"\n" +
 	"attachment\x18\x03 \x01(\fR\n" +
-	"attachment\"\xea\x01\n" +
+	"attachment\x12\x1f\n" +
+	"\vpatience_ms\x18\x04 \x01(\rR\n" +
+	"patienceMs\"\xea\x01\n" +
 	"\rCarryResponse\x126\n" +
 	"\x04step\x18\x01 \x01(\x0e2\".quorumglass.v1.CarryResponse.StepR\x04step\x12-\n" +
 	"\x06shares\x18\x02 \x03(\v2\x15.quorumglass.v1.ShareR\x06shares\"r\n" +
