@@ -33,7 +33,7 @@ func (l *Link) Relay(ctx context.Context, work Relayed) error {
 		if work.Settled() {
 			return nil
 		}
-		if err != nil {
+		if err != nil && api.ReasonOf(err) != api.Reason_REASON_TOO_LATE { // which is only one box's word
 			break
 		}
 	}
