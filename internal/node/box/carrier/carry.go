@@ -28,6 +28,8 @@ type parcel struct {
 	discount func()
 	// round is nil unless it is a share that may be combined early.
 	round *round
+	// restUntil is zero unless its poll lacks other shares too.
+	restUntil time.Time
 	// checking is how long the check took, with its wait for a processor.
 	checking time.Duration
 	// left ends the wait in the queue.

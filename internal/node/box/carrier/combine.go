@@ -27,9 +27,12 @@ func (c *Carrier) deliverShare(ctx context.Context, p parcel) error {
 	}
 	p.round = c.rounds.join(job.Id, int(job.Spec().Threshold))
 	defer c.rounds.leave(p.round, p.progress)
-	first := c.rounds.add(p.round, p.Piece, p.progress)
+	place := c.rounds.add(p.round, p.Piece, p.progress)
+	if place > 0 && place+len(job.Shares) < p.round.threshold {
+		p.restUntil = time.Now().Add(gather)
+	}
 	err := c.deliver(ctx, c.shares, p)
-	if err == nil && first {
+	if err == nil && place == 1 {
 		ctx, cancel := context.WithTimeout(ctx, combinerWait)
 		defer cancel()
 		c.awaitShares(ctx, p.round, api.Stage_STAGE_PUBLISHING)

@@ -46,8 +46,8 @@ func TestTheFirstMembersResultTravelsWithTheLastShareOrJustAfter(t *testing.T) {
 		combiner   int
 		commands   []int
 	}{
-		"in time":                      {0, roundTrip, 2, []int{1, 2}},
-		"after the shares have left":   {0, 2 * roundTrip, 2, []int{1, 2, 0}},
+		"in time":                      {0, roundTrip / 2, 2, []int{3}},
+		"after the shares have left":   {0, 3 * roundTrip / 2, 2, []int{3, 0}},
 		"when its share is long taken": {300 * time.Millisecond, roundTrip / 2, 2, []int{1, 1, 1}},
 		"but not once it has left":     {2 * time.Second, roundTrip / 2, 0, []int{1, 1, 1}},
 	} {
@@ -73,7 +73,7 @@ func TestTheFirstMembersResultTravelsWithTheLastShareOrJustAfter(t *testing.T) {
 func TestNoShareWaitsForTheResult(t *testing.T) {
 	withRig(t, func(t *testing.T, r *rig) {
 		began := time.Now()
-		if r.shareAll(r.open(decrypting, nil), 0, -1); time.Since(began) != 3*roundTrip+gather {
+		if r.shareAll(r.open(decrypting, nil), 0, -1); time.Since(began) != 3*roundTrip {
 			t.Errorf("the shares took %v", time.Since(began))
 		}
 	})

@@ -47,9 +47,8 @@ func (q *queue) next(now time.Time) (batch []*parcel, leaves bool, wake time.Tim
 		return nil, false, time.Time{}
 	}
 	batch, full := q.fill()
-	switch due := q.lastLeft.Add(gather); {
-	case q.flights == 0:
-	case q.bytes+sizeOf(batch) > q.room:
+	switch due := q.due(batch); {
+	case q.flights > 0 && q.bytes+sizeOf(batch) > q.room:
 		return nil, false, time.Time{}
 	case !full && now.Before(due):
 		return nil, false, due
@@ -57,6 +56,18 @@ func (q *queue) next(now time.Time) (batch []*parcel, leaves bool, wake time.Tim
 	q.waiting = slices.DeleteFunc(q.waiting, func(p *parcel) bool { return slices.Contains(batch, p) })
 	q.flights, q.bytes, q.lastLeft, q.errand = q.flights+1, q.bytes+sizeOf(batch), now, false
 	return batch, true, time.Time{}
+}
+
+// due keeps nothing waiting in an idle lane that its poll is waiting for. Shares that come before
+// a poll's last lose nothing by waiting for it, and may so spare it a sync behind their own.
+func (q *queue) due(batch []*parcel) (due time.Time) {
+	if q.flights > 0 {
+		due = q.lastLeft.Add(gather)
+	}
+	if q.errand || slices.ContainsFunc(batch, func(p *parcel) bool { return p.restUntil.IsZero() }) || batch[0].restUntil.Before(due) {
+		return due
+	}
+	return batch[0].restUntil
 }
 
 // fill returns the oldest parcel and those that can go with it, and whether it would be of no use to wait for more.

@@ -73,12 +73,12 @@ func (all *rounds) leave(r *round, member *Progress) {
 	}
 }
 
-// add takes a checked share, and reports whether it is the first. With the last, it gives them all to the first member who is still there.
-func (all *rounds) add(r *round, piece *holder.Piece, member *Progress) (first bool) {
+// add takes a checked share, and returns its place, from 1, or 0 if it needs none. With the last, it gives them all to the first member who is still there.
+func (all *rounds) add(r *round, piece *holder.Piece, member *Progress) (place int) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if len(r.shares) == r.threshold || r.of(piece) != nil {
-		return false
+		return 0
 	}
 	if r.shares = append(r.shares, &checked{Piece: piece, member: member}); len(r.shares) == r.threshold {
 		combiner := r.shares[slices.IndexFunc(r.shares, func(share *checked) bool { return share.member != nil })]
@@ -86,7 +86,7 @@ func (all *rounds) add(r *round, piece *holder.Piece, member *Progress) (first b
 		combiner.member.shares <- r.values()
 		close(r.full)
 	}
-	return len(r.shares) == 1
+	return len(r.shares)
 }
 
 func (r *round) of(piece *holder.Piece) *checked {
