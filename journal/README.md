@@ -39,6 +39,8 @@ before this repository and is not in it.
 | [gateway-3](gateway-3.md) | who a gateway awaits, its one queue, and what overload still costs |
 | [members-of-version-3](members-of-version-3.md) | when a member opens, notes and prepares, and how it learns of a moved close |
 | [box-store](box-store.md) | how a ballot box keeps ballots, and what a shard costs |
+| [work-in-the-store](work-in-the-store.md) | how a box keeps dealings and shares |
+| [boxes-from-memory](boxes-from-memory.md) | what a box keeps in memory for a ballot, and where the rest of its time goes |
 | [replica-engine](replica-engine.md) | driving raft from a core with no I/O |
 | [recovery-gate](recovery-gate.md) | coming back with an old or empty disk |
 | [fences](fences.md) | a restart while just half of the replicas are open |

@@ -44,7 +44,7 @@ With 6,000 ballots, the total was in the log 18 ms after the seal, in the one ru
 
 ## Decisions
 
-- **Sums are made from the disk, 64 rows at a time.** The check has each ciphertext in hand, but must not add it before the log takes it. Reading it back costs 50 µs, keeps nothing in memory meanwhile, and is the same code for a fetched ballot and after a restart.
+- **Sums were made from the disk, 64 rows at a time,** [until version 4](boxes-from-memory.md). The check has each ciphertext in hand, but must not add it before the log takes it. Reading it back costs 50 µs, keeps nothing in memory meanwhile, and is the same code for a fetched ballot and after a restart.
   A poll of under 64 rows has no sums at all, so 20,000 quiet polls cost nothing. Reusing one buffer took that from 62 µs, in one profile each; the whole did not move beyond the noise.
 - **A record that fails its checksum is kept until it is replaced.** The fault may pass, and it may be the last copy.
 - **The reserve is a tenth of the disk, but at most 16 GiB.** A tenth alone would refuse every ballot of a demo on a laptop with 90 GB free.

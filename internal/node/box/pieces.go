@@ -70,15 +70,13 @@ func newPieceFetcher(life context.Context, o *opening, peers *boxclient.Shard) *
 // wake is called when leaves have been read.
 func (f *pieceFetcher) wake() {
 	if f.o.store.LacksDealings() {
-		signal(f.news)
+		sleep.Wake(f.news)
 	}
 }
 
 // keepDealings fetches the open polls' dealings as soon as the log names them. Unasked, it finds those that a read has shown to be damaged.
 func (f *pieceFetcher) keepDealings(ctx context.Context) {
-	look := time.NewTicker(intake.W)
-	defer look.Stop()
-	for pause := time.Duration(0); ctx.Err() == nil; {
+	for pause := time.Duration(0); await(ctx, f.o.store.Lacking()) && ctx.Err() == nil; {
 		var err error
 		if f.o.store.LacksDealings() {
 			if err = f.o.checkRoom(1); err == nil {
@@ -96,7 +94,7 @@ func (f *pieceFetcher) keepDealings(ctx context.Context) {
 		pause = 0
 		select {
 		case <-f.news:
-		case <-look.C:
+		case <-time.After(intake.W):
 		case <-ctx.Done():
 		}
 	}

@@ -36,8 +36,8 @@ type openPolls struct {
 	unknown map[uint64]bool
 }
 
-func newOpenPolls(o *opening) *openPolls {
-	p := &openPolls{o: o, news: make(chan struct{}, 1), unknown: map[uint64]bool{}}
+func newOpenPolls(o *opening, watcher pollWatcher) *openPolls {
+	p := &openPolls{o: o, watcher: watcher, news: make(chan struct{}, 1), unknown: map[uint64]bool{}}
 	for _, job := range o.store.Polls() {
 		p.unknown[job] = true
 	}
@@ -46,9 +46,6 @@ func newOpenPolls(o *opening) *openPolls {
 
 // read takes some leaves, and the polls that they changed in the store.
 func (p *openPolls) read(leaves []*evidence.Leaf, changed []uint64) {
-	if p.watcher == nil {
-		return
-	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	told := map[uint64]bool{}
@@ -75,7 +72,7 @@ func (p *openPolls) readLate(leaves []*evidence.Leaf) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, leaf := range leaves {
-		if worked := leaf.GetWorked(); worked != nil && worked.Shard == p.o.shard && p.watcher != nil {
+		if worked := leaf.GetWorked(); worked != nil && worked.Shard == p.o.shard {
 			pieces := slices.DeleteFunc(slices.Clone(worked.Pieces), func(piece *api.Worked_Piece) bool {
 				_, open := p.o.store.Poll(piece.Job)
 				return !open
@@ -98,12 +95,24 @@ func (p *openPolls) tell(job uint64, fetched *api.Job) {
 		return
 	}
 	p.unknown[job] = true
-	signal(p.news)
+	sleep.Wake(p.news)
+}
+
+// knows reports whether a poll's record is at hand. If not it is fetched in its turn, and the poll's tally is then woken.
+func (p *openPolls) knows(job uint64) bool {
+	if p.o.follower.Known(job) != nil {
+		return true
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.unknown[job] = true
+	sleep.Wake(p.news)
+	return false
 }
 
 // recall fetches the records that are lacking, until ctx ends.
 func (p *openPolls) recall(ctx context.Context) {
-	for p.watcher != nil && ctx.Err() == nil {
+	for ctx.Err() == nil {
 		p.mu.Lock()
 		jobs := slices.Sorted(maps.Keys(p.unknown))
 		p.mu.Unlock()
@@ -115,12 +124,14 @@ func (p *openPolls) recall(ctx context.Context) {
 			}
 			fetching.Go(func() error {
 				record, err := p.o.follower.Record(ctx, job)
+				if err != nil {
+					return err
+				}
+				p.o.totals.note([]uint64{job})
 				p.mu.Lock()
 				defer p.mu.Unlock()
-				if err == nil {
-					p.tell(job, record)
-				}
-				return err
+				p.tell(job, record)
+				return nil
 			})
 		}
 		if fetching.Wait() != nil {
@@ -128,13 +139,5 @@ func (p *openPolls) recall(ctx context.Context) {
 		} else {
 			await(ctx, p.news)
 		}
-	}
-}
-
-// signal wakes whoever waits on a channel that has room for one, now or when it next does.
-func signal(news chan<- struct{}) {
-	select {
-	case news <- struct{}{}:
-	default:
 	}
 }

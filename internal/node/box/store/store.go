@@ -93,6 +93,8 @@ type state struct {
 	// recent has the entries that were last read or written in a change.
 	recent *recent.Map[key, entry]
 	seen   *seenKeys
+	// lacking is closed while some ballot is wanted.
+	lacking chan struct{}
 	// missing counts the ballots that are wanted, and overdue those of them that were taken before leaf number mark.
 	missing, overdue int64
 	mark             uint64
@@ -130,7 +132,7 @@ func open(cfg Config, lockErr error) (*Store, error) {
 	s.writing, s.endWriting = context.WithCancelCause(context.Background())
 	s.indexDisk = indexDisk{FS: cfg.FS, s: s, memory: vfs.NewMem()}
 	s.state = state{polls: map[uint64]Poll{}, ownGateways: map[string]int{}, segments: map[uint64]*segment{}, untaken: map[Source]int64{}, untakenIn: map[uint64]int64{}, lackingDealings: map[key]uint8{}}
-	s.recent = recent.New[key, entry](recentEntries)
+	s.recent, s.lacking = recent.New[key, entry](recentEntries), make(chan struct{})
 	if s.unsure = lockErr != nil; s.unsure {
 		s.StopWriting(lockErr)
 	}
@@ -183,6 +185,13 @@ func (s *Store) Progress() Figures {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return Figures{Position: s.position, Level: s.marked && s.scrubbed && !s.unsure && s.overdue == 0, Missing: s.missing}
+}
+
+// Lacking is closed now if some ballot or piece is wanted, and otherwise when one next is.
+func (s *Store) Lacking() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.lacking
 }
 
 // Figures returns them all.
