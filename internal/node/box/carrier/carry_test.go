@@ -173,7 +173,7 @@ func TestBoxesThatAreAllBusyAreSentOneCopyMoreAndNoOthersPolls(t *testing.T) {
 		}
 		for range slowPieces {
 			verdicts = append(verdicts, r.send(r.piece(pollFor(0), 1, "a"), nil))
-			time.Sleep(gather)
+			time.Sleep(2 * gather)
 		}
 		time.Sleep(slowAfter)
 		verdicts = append(verdicts, r.send(r.piece(pollFor(1), 1, "a"), nil), r.send(r.piece(pollFor(0), 1, "a"), nil))
