@@ -38,6 +38,6 @@ The test in the repository stands in for that folder by cutting the number off.
 ## Tests
 
 The store's test cuts the power before each write of two polls' work, with none and with half of the unsynced data kept. On whole networks, a poll with one dealing of two outlives every box being wiped in turn, and every seat being handed over,
-with its dealer stopped. Those handovers [found a bug](bugs/new-box-never-hears-of-its-era.md). Others have a reset with loss, and a shard that is nearly full.
+with its dealer stopped. Those handovers [found a bug](bugs/new-box-never-hears-of-its-era.md). Others have a reset with loss, a rise of Q, the end of the retention, and a shard that is nearly full.
 
-Not tested: a rise of Q with pieces kept, the end of the retention on a whole network, a piece of over a megabyte, and thousands of open polls.
+Not tested: a piece of several megabytes, or thousands of open polls.
