@@ -23,4 +23,4 @@ To free the window at the first refusal would lift its bound just when boxes lag
 ## A large box is slow to be level
 
 It must fetch and check every ballot, and the promise allows only 30 s and the reading of its own disk. No code can keep that on every link. In `TestBugABoxWithMuchToFetchIsNotLevelInThePromisedTime`, ballots that need 40 s of the link took 76 s. The ciphertexts of open polls are fetched first, and so twice. Those of polls that have ended no longer are.
-The test then took 35 to 65 s, by how many the box had signed for. It now owes them all, and takes 68.5 s. Why that is so far over 40 s was not found.
+The test then took 35 to 65 s, by how many the box had signed for. It now owes them all, and takes 68.5 s. Its link is full throughout, and brings 2.2 MB for 1.3 MB of ballots. How much of the rest is the log, and how much is ballots that two boxes both sent, was not measured.
