@@ -16,6 +16,12 @@ import (
 var liesOfEdition5 = map[string]map[string]lie[*history]{
 	"extended": {
 		"nothing": {"", "", func(*history) {}},
+		"one gateway out while another served": {"", "", func(h *history) {
+			h.job.Sealed.Troubles, h.seal().GatewaysServed = []*api.Trouble{{Gateway: make([]byte, 32), Url: "https://a", Absent: true}}, 1
+		}},
+		"voters given up": {"", "", func(h *history) {
+			h.job.Sealed.Troubles, h.seal().GatewaysServed = []*api.Trouble{{Gateway: make([]byte, 32), Url: "https://a", GivenUp: 2}}, 1
+		}},
 		"an extension taken back": {audit.BrokenRule, "not everybody had voted", func(h *history) {
 			h.put(leafOf(h, (*api.Event).GetMoved, 1), h.bundleOf(2, 0))
 		}},

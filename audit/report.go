@@ -80,7 +80,7 @@ type Keeper struct {
 	Ballots uint64      `json:"ballots"`
 }
 
-// A ShutOut has the signs that voters who came in time were not counted. Its Sentences method puts them in words.
+// A ShutOut has the signs that voters who came in time were not counted. Its Sentences method puts them in words, and Record adds the gateways' names.
 type ShutOut = observing.ShutOut
 
 // A Report is the outcome of an audit. A poll that failed by the rules is OK.

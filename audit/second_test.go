@@ -21,8 +21,8 @@ import (
 type opinion struct {
 	Verdict     string
 	Established bool
-	// Warns says that voters may have been shut out.
-	Warns  bool
+	// Warns is what it says first if voters may have been shut out.
+	Warns  string
 	Faults []string
 	Detail string
 }
@@ -79,7 +79,7 @@ func opinionOf(report *audit.Report, err error) opinion {
 	if err != nil {
 		return opinion{Verdict: "unreadable", Detail: err.Error()}
 	}
-	o := opinion{Verdict: fmt.Sprint(report.Verdict), Established: report.Established, Warns: report.ShutOut.Possible(), Detail: fmt.Sprint(report.Findings)}
+	o := opinion{Verdict: fmt.Sprint(report.Verdict), Established: report.Established, Warns: report.ShutOut.Headline(), Detail: fmt.Sprint(report.Findings)}
 	for _, finding := range report.Findings {
 		o.Faults = append(o.Faults, string(finding.Fault))
 	}

@@ -17,7 +17,7 @@ async function verdictOf(archive) {
   try {
     const { verdict, established, findings, checks, shutOut } = await auditArchive({ genesis, files, receipt, paper });
     const detail = JSON.stringify([findings, checks.filter((check) => check.verdict === "unavailable")]);
-    return { verdict, established, warns: shutOut.length > 0, faults: [...new Set(findings.map(({ fault }) => fault))].sort(), detail };
+    return { verdict, established, warns: shutOut[0] ?? "", faults: [...new Set(findings.map(({ fault }) => fault))].sort(), detail };
   } catch (error) {
     if (!(error instanceof Invalid)) throw error;
     return { verdict: error instanceof Refused ? "refused" : "unreadable", detail: error.message };

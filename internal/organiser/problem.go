@@ -107,8 +107,8 @@ func isFinal(err error) bool {
 // whyFailed is empty unless a poll has.
 func whyFailed(job *api.Job) string {
 	why := failures[job.GetFinal().GetFailure()]
-	if why != "" && seal.Examine(job, nil).Possible() {
-		why += " Voters who came in time may have been shut out."
+	if signs := seal.Examine(job, nil); why != "" && signs.Possible() {
+		why += " " + signs.Headline()
 	}
 	return why
 }

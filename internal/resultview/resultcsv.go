@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quorumglass/quorumglass/internal/protocol/seal"
+
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
@@ -41,8 +43,10 @@ func (v Result) WriteCSV(w io.Writer) error {
 	if v.QuorumMet != nil {
 		sheet.addColumn("quorum", map[bool]string{true: "met", false: "not met, so nothing is decided"}[*v.QuorumMet])
 	}
-	if v.ShutOut != nil || v.Full {
-		sheet.addColumn("warning", "Voters who came in time may have been shut out.")
+	if v.ShutOut != nil && !(v.Full && v.ShutOut.OneOut) {
+		sheet.addColumn("warning", v.ShutOut.Headline())
+	} else if v.Full {
+		sheet.addColumn("warning", seal.Doubt)
 	}
 	rows := [][]string{slices.Concat(csvHeader, sheet.labels, []string{"ballots", "weight"})}
 	for _, row := range sheet.rows {

@@ -133,14 +133,15 @@ func (v Result) WriteShutOut(w io.Writer) {
 	if v.ShutOut == nil {
 		return
 	}
-	WriteShutOut(w, *v.ShutOut)
+	WriteSigns(w, v.ShutOut.Sentences())
 	for _, sentence := range v.margins {
 		fmt.Fprintln(w, sentence)
 	}
 }
 
-func WriteShutOut(w io.Writer, signs observing.ShutOut) {
-	for _, sentence := range signs.Sentences() {
+// WriteSigns writes sentences that may have gateways' URLs.
+func WriteSigns(w io.Writer, sentences []string) {
+	for _, sentence := range sentences {
 		fmt.Fprintln(w, display.Plain(sentence))
 	}
 }

@@ -190,6 +190,8 @@ export interface Poll {
   readonly failure?: string;
   /** Set if the poll is sealed, and voters who came in time may not have been counted. */
   readonly shutOut?: true;
+  /** With that, for shutOutSentences. */
+  readonly shutOutSigns?: ShutOut;
 
   /** Names the groups in whose results a voter is counted. */
   groupsOf(voter: Voter): string[];
@@ -385,6 +387,8 @@ export interface ShutOut {
   over_weight?: number;
   awaited?: number;
   awaited_by?: string[];
+  /** From edition 5: the only sign is of one gateway, which counts no voter, and another of the network's served throughout. */
+  one_out?: true;
 }
 
 /** Puts the signs, if there are any, in words. Show them beside the margin. */
@@ -404,8 +408,9 @@ export class Refusal extends Error {
   readonly reasons?: Reason[];
   /** With PollFailed from result: why, as in Poll.failure. */
   readonly failure?: string;
-  /** With PollFailed from result: as in Poll.shutOut. */
+  /** With PollFailed from result: as in Poll. */
   readonly shutOut?: true;
+  readonly shutOutSigns?: ShutOut;
   /** With AlreadyVoted: the receipt of the ballot that counts. */
   readonly receipt?: Receipt;
 }

@@ -8,7 +8,7 @@ import { withDecimals } from "./numbers.js";
 import { outcomeOf } from "./outcome.js";
 import { groupNamesOf, movesOf, questionsOf, rollSizeOf } from "./records.js";
 import { checked, provedRefusal, Refusal } from "./refusal.js";
-import { shutOutOf } from "./seal.js";
+import { headlineOf, shutOutOf } from "./seal.js";
 import { fetchToOpen } from "./tally/open.js";
 
 /** What the signed log alone does not show of a result. */
@@ -37,8 +37,8 @@ export async function releaseFrom(call, evidence, { id, requested }) {
 function failureOf(id, record) {
   const { failure } = record.final;
   const shutOut = record.sealed && shutOutOf(record);
-  const message = `poll ${id} failed: ${failure}${shutOut ? "; voters who came in time may have been shut out" : ""}`;
-  return Object.assign(provedRefusal("PollFailed", message), { failure }, shutOut && { shutOut: true });
+  const message = `poll ${id} failed: ${failure}${shutOut ? `; ${headlineOf(shutOut).replace(/^./, (first) => first.toLowerCase()).slice(0, -1)}` : ""}`;
+  return Object.assign(provedRefusal("PollFailed", message), { failure }, shutOut && { shutOut: true, shutOutSigns: shutOut });
 }
 
 /** read(ask) puts a question to one gateway after another. */

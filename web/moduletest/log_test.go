@@ -158,10 +158,10 @@ func TestSealsReadTheSame(t *testing.T) {
 			}
 		}
 		if random.IntN(2) == 0 { // as in edition 3
-			job.Sealed.Holds = nil
+			job.Sealed.Holds, job.GatewaysServed = nil, random.Uint32N(2)
 			for _, g := range job.Requested.Gateways[random.IntN(2):] {
 				signs := 1 + random.Uint32N(15)
-				job.Sealed.Troubles = append(job.Sealed.Troubles, &api.Trouble{Url: g.Url, Absent: signs&1 != 0, Unreachable: signs&2 != 0, GivenUp: signs & 4, Awaited: signs & 8})
+				job.Sealed.Troubles = append(job.Sealed.Troubles, &api.Trouble{Url: g.Url, Absent: signs&1 != 0, Unreachable: signs&2 != 0, GivenUp: (signs & 4) / 4, Awaited: signs & 8})
 			}
 			if random.IntN(2) == 0 { // as in edition 5, when the cap has kept somebody out
 				job.Sealed.Troubles = append(job.Sealed.Troubles, &api.Trouble{GivenUp: 3})

@@ -61,6 +61,7 @@ async function audit(network, log, record, source, { quick, receipt, paper }) {
   const proved = await poll.proved().catch(() => {}); // the check of the log reports that
   restoreLeftInLine(record, proved);
   poll.edition = proved?.events.requested.jobEdition ?? 0;
+  poll.gatewaysServed = proved?.events.sealed?.gatewaysServed ?? 0;
   const report = new Report();
   const run = (name, check) => report.check(name, () => check(poll, report));
 

@@ -199,7 +199,7 @@ func (v auditView) WriteText(w io.Writer) {
 		fmt.Fprintf(w, "Passes that the organiser withdrew: %d\n", v.Revoked)
 	}
 	v.writeRecount(w)
-	resultview.WriteShutOut(w, v.ShutOut)
+	resultview.WriteSigns(w, v.ShutOut.Record())
 	resultview.WriteTrusted(w, v.Trusted)
 	resultview.WriteSigners(w, "These members signed for ballots that this audit has not confirmed:", v.Signers)
 	writeKeepers(w, v.Keepers)

@@ -109,9 +109,8 @@ func newPollView(job *api.Job) pollView {
 	if v.Failure != "" {
 		v.explanation = command.FailureHints[job.GetFinal().GetFailure()]
 	}
-	if v.ShutOut = seal.Examine(job, nil).Possible(); v.ShutOut {
-		v.explanation += "; voters who came in time may have been shut out"
-	}
+	signs := seal.Examine(job, nil)
+	v.ShutOut, v.explanation = signs.Possible(), v.explanation+signs.Clause()
 	for i := range job.GetDrawn().GetCommittee() {
 		v.Committee = append(v.Committee, newMemberView(job, i))
 	}

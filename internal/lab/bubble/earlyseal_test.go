@@ -34,10 +34,10 @@ func TestADeadGatewayDelaysOnlyAPollThatItMayHaveVotersOf(t *testing.T) {
 			if waited < due || waited > due+time.Second || result.ShutOut.Possible() == (p == noTurnLeft) {
 				t.Errorf("poll %d was sealed %v after its close, and not %v, with %+v", p.ID, waited, due, result.ShutOut)
 			}
-			if served := result.Job.GatewaysServed; (served == 1) != result.ShutOut.Possible() {
+			if served := result.Job.GatewaysServed; (served == 1) != result.ShutOut.Possible() || (served == 1) != result.ShutOut.OneOut {
 				t.Errorf("poll %d says that %d gateways served it", p.ID, served)
 			}
-			if report, err := audit.Live(n.Context(), n.Client, p.ID, audit.Options{}); err != nil || !report.Established {
+			if report, err := audit.Live(n.Context(), n.Client, p.ID, audit.Options{}); err != nil || !report.Established || report.ShutOut.OneOut != result.ShutOut.OneOut {
 				t.Errorf("the audit of poll %d gave %+v, %v", p.ID, report, err)
 			}
 		}

@@ -19,9 +19,12 @@ type Troubles struct {
 	AwaitedBy []string `json:"awaited_by,omitempty"`
 	// OverWeight counts the ballots that the poll's cap kept out, from edition 5. Their voters may be in GivenUp too.
 	OverWeight uint64 `json:"over_weight,omitempty"`
+	// OneOut is set, from edition 5, if the only sign is of one gateway, which counts no voter, and another of the network's served throughout.
+	OneOut bool `json:"one_out,omitempty"`
 }
 
-func troublesOf(sealed *api.Sealed) (t Troubles) {
+func troublesOf(job *api.Job) (t Troubles) {
+	sealed := job.GetSealed()
 	for _, trouble := range sealed.GetTroubles() {
 		if len(trouble.Gateway) == 0 && trouble.Url == "" {
 			t.OverWeight += uint64(trouble.GivenUp)
@@ -39,8 +42,12 @@ func troublesOf(sealed *api.Sealed) (t Troubles) {
 		t.GivenUp += uint64(trouble.GivenUp)
 		t.Awaited += uint64(trouble.Awaited)
 	}
+	t.OneOut = len(sealed.GetTroubles()) == 1 && !sealed.CutShort && job.GatewaysServed > 0 && t.Uncounted()+t.OverWeight == 0
 	return t
 }
+
+// Uncounted is how many voters the gateways say came in time, and have no row.
+func (t Troubles) Uncounted() uint64 { return t.GivenUp + t.Awaited }
 
 func (t Troubles) sentences() (sentences []string) {
 	say := func(gateways []string, format string, args ...any) {
@@ -52,8 +59,12 @@ func (t Troubles) sentences() (sentences []string) {
 	say(t.Unreachable, "These gateways could not be reached at some time from a minute before the close")
 	say(t.GivenUpBy, "Voters who came in time and were given up, up to %d in all, at these gateways", t.GivenUp)
 	say(t.AwaitedBy, "Voters who were still awaited at the seal, up to %d in all, at these gateways", t.Awaited)
-	if t.OverWeight > 0 {
-		sentences = append(sentences, fmt.Sprintf("Ballots refused because the poll had reached its cap on voters or weight: %d.", t.OverWeight))
+	return append(sentences, t.ofTheCap()...)
+}
+
+func (t Troubles) ofTheCap() []string {
+	if t.OverWeight == 0 {
+		return nil
 	}
-	return sentences
+	return []string{fmt.Sprintf("Ballots refused because the poll had reached its cap on voters or weight: %d.", t.OverWeight)}
 }

@@ -1,5 +1,6 @@
 // A result for a spreadsheet, with the same rows as "quorumglass results --csv".
 
+import { doubt, headlineOf } from "../../module/seal.js";
 import { rowsOf } from "./charts.js";
 import { fateOf, hasFates } from "./headline.js";
 import { groupLabel } from "./words.js";
@@ -18,7 +19,7 @@ const byteOrderMark = "\ufeff";
 /** Where one could begin. In many countries a spreadsheet splits CSV at semicolons, even within quotes. */
 const formula = /(^|[;\t\r\n])([ "]*[=+\-@])/g;
 
-/** @param {Group & {groups?: Group[], close_moves?: Move[], quorum_met?: boolean, shut_out?: object, full?: boolean}} result */
+/** @param {Group & {groups?: Group[], close_moves?: Move[], quorum_met?: boolean, shut_out?: import("../../module/quorumglass.js").ShutOut, full?: boolean}} result */
 export function csvOf(result) {
   const rows = [result, ...(result.groups ?? [])].flatMap(rowsOfGroup);
   const labels = [...new Set(rows.flatMap(({ labelled }) => [...labelled.keys()]))];
@@ -29,7 +30,8 @@ export function csvOf(result) {
   };
   result.close_moves?.forEach((move, i) => addColumn(`move ${i + 1}`, sentenceOf(move)));
   if (result.quorum_met !== undefined) addColumn("quorum", result.quorum_met ? "met" : "not met, so nothing is decided");
-  if (result.shut_out || result.full) addColumn("warning", "Voters who came in time may have been shut out.");
+  if (result.shut_out && !(result.full && result.shut_out.one_out)) addColumn("warning", headlineOf(result.shut_out));
+  else if (result.full) addColumn("warning", doubt);
   const table = [[...header, ...labels, "ballots", "weight"], ...rows.map(({ cells, labelled, turnout }) => [...cells, ...labels.map((label) => labelled.get(label)), ...turnout])];
   return byteOrderMark + table.map((row) => `${row.map(cell).join(",")}\n`).join("");
 }

@@ -4,6 +4,7 @@ import { facts, h, notice, quoted } from "../common/dom.js";
 import { canSay, say, sayDate, sayNumber } from "../common/say.js";
 import { now } from "./clock.js";
 import { isShowing, live, show, tell } from "./frame.js";
+import { warningOf } from "./warning.js";
 
 /** @import { AgendaItem, QuestionResult, Result } from "../../module/quorumglass.js" */
 /** @typedef {AgendaItem & {address: string, hasVoted: boolean}} Entry */
@@ -72,7 +73,7 @@ export function resultCard(result) {
   return h("section.card.stack.tight", { id: "result" },
     h("h2", say("result"), result.title && [" · ", quoted(result.title)]),
     result.quorum_met === false && notice("warn", say("result.noQuorum")),
-    (result.shut_out || result.full) && notice("warn", say("result.shutOut")),
+    (result.shut_out || result.full) && notice("warn", warningOf(result.shut_out, result.full)),
     result.questions.map((question) => [question.text && h("h3", quoted(question.text)), verdictOf(question, result.quorum_met), figuresOf(question)]),
     h("p.muted.small", say("result.turnout", result), " ", result.weight !== result.ballots && [say("result.weighted", result), " "], say("result.checked"), " ", h("a", { href: `/results/${result.poll}`, target: "_blank" }, say("result.more"))),
   );

@@ -11,6 +11,7 @@ import { banner, live, show, tell } from "./frame.js";
 import { resultCard } from "./meeting.js";
 import { isFinal, wordsFor } from "./refusals.js";
 import { addressOf } from "./storage.js";
+import { warningOf } from "./warning.js";
 
 export { askForCode } from "./changing.js";
 export { tell } from "./frame.js";
@@ -22,7 +23,7 @@ const eyebrow = (text) => h("p.eyebrow", text);
 const titleOf = (poll) => quoted(poll.title || say("poll.numbered", { poll: String(poll.id ?? "") }));
 const pollLink = (id, key) => h("a.button", { href: `/results/${id}` }, say(key));
 const dock = (status, ...contents) => h("div.dock", h("p", status), contents);
-const whyFailed = ({ failure, maySetAside, shutOut }) => say(failure === "Cancelled" && maySetAside ? "failed.setAside" : canSay(`failed.${failure}`) ? `failed.${failure}` : "failed.network") + (shutOut ? ` ${say("result.shutOut")}.` : "");
+const whyFailed = ({ failure, maySetAside, shutOutSigns }) => say(failure === "Cancelled" && maySetAside ? "failed.setAside" : canSay(`failed.${failure}`) ? `failed.${failure}` : "failed.network") + (shutOutSigns ? ` ${warningOf(shutOutSigns)}.` : "");
 const notCast = (poll, isChange) => say(poll.isPreview ? "preview" : isChange ? "change.notCast" : "notCast");
 
 function folded(summary, ...contents) {

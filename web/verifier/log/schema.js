@@ -49,7 +49,7 @@ const messages = /** @type {const} */ ({
   Event: `1 job uint64, 2 requested Requested, 3 drawn Drawn, 4 keyed Keyed, 5 batch Batch, 6 closed Closed, 7 final Final,
     8 payment Payment, 11 sealed Sealed, 12 revoked Revoked, 14 leftInLine LeftInLine, 30 signed []Signed, 53 charge Charge,
     100 moved Moved, 101 unlocked Unlocked, 102 bundled Bundled, 103 rollMade RollMade, 104 rollChanged RollChanged, 105 era Era, 106 carried Carried,
-    300 jobEdition uint32`,
+    303 gatewaysServed uint32, 300 jobEdition uint32`,
   Era: "1 charter Charter, 2 signatures []KeeperSignature, 3 follows bytes, 4 jobs uint64",
   KeeperSignature: "1 keeper hex, 2 signature bytes",
   Charter: `1 network hex, 2 timeMs int64, 3 cause uint32, 4 signers uint32, 5 beaconKey bytes, 6 seats []Seat, 7 settings string,

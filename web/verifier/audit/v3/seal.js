@@ -48,14 +48,27 @@ export function checkSeal(poll) {
 }
 
 /**
+ * @param {NonNullable<Poll["record"]["sealed"]>} sealed
+ * @param {number} served is how many of the network's gateways had no trouble, by the seal's leaf
+ */
+function headline({ cutShort, troubles }, served) {
+  const ofGateways = troubles.filter(({ gateway, url }) => gateway.length > 0 || url);
+  const uncounted = ofGateways.reduce((sum, { givenUp, awaited }) => sum + givenUp + awaited, 0);
+  if (uncounted === 1) return "1 voter who came in time was not counted, by a gateway's own count, and others may have been shut out.";
+  if (uncounted > 1) return `${uncounted} voters who came in time were not counted, by the gateways' own counts, which can overlap, and others may have been shut out.`;
+  if (cutShort || troubles.length > 1 || ofGateways.length === 0 || !(served > 0)) return "Voters who came in time may have been shut out.";
+  return "One gateway was out near the close while the others served: no voter is known to have been lost, but one who used only that gateway may have been shut out.";
+}
+
+/**
  * Says why voters who came in time may have been shut out. It is empty if nothing shows that.
  * @param {Poll} poll
  */
-export function shutOut({ record: { sealed } }) {
+export function shutOut({ record: { sealed }, gatewaysServed }) {
   if (!sealed || (!sealed.cutShort && !sealed.troubles.some(saysSomething))) return [];
   const { cutShort, troubles } = sealed;
   return [
-    "Voters who came in time may have been shut out.",
+    headline(sealed, gatewaysServed),
     cutShort && "Time ran out before every gateway had cleared the poll.",
     naming("These gateways were down near the close:", troubles.filter(({ absent }) => absent)),
     naming("These gateways could not be reached near the close:", troubles.filter(({ unreachable }) => unreachable)),
