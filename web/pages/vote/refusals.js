@@ -19,6 +19,6 @@ export function wordsFor(reason) {
 const worthRetrying = new Set(["TooEarly", "FalseAnswer", "NoEngine", "Unavailable", "other"]);
 
 /** Whether the same ballot would only be refused again. One gateway's word does not settle that. */
-export function isFinal({ reason, isLoneWord }) {
+export function isFinal({ reason, isLoneWord = false }) {
   return !isLoneWord && !worthRetrying.has(wordsFor(reason));
 }

@@ -142,7 +142,7 @@ export function challenged(poll, answers, ballot, file, again) {
 }
 
 /** The state is "sending" or "retrying". */
-export function sending(poll, state, { isSaved, isEarlier }) {
+export function sending(poll, state, { isSaved, isEarlier = false }) {
   show(state, () => [
     { above: eyebrow(titleOf(poll)), heading: say(state), lead: say(`${state}.text`) },
     notice("busy", say("sending.notCounted"), say(isSaved ? "sending.saved" : "sending.unsaved")),
@@ -159,7 +159,7 @@ export const isGood = (kind) => kind === "counted" || kind === "found";
  * It is "stands" if it is too late to begin a change, and "earlier" if the reader may be another voter.
  * It is "outdated" if it was counted after a change that this device lost.
  * It is "relinked" if a link that this one replaced cast it, and "withdrawn" if this link can no longer change it. */
-export function receipt(kind, poll, { serial, turn, countedMs, fingerprint: hex, file }, { offer, isInHall }) {
+export function receipt(kind, poll, { serial, turn = 0, countedMs, fingerprint: hex, file }, { offer = /** @type {object | false} */ (false), isInHall }) {
   const save = () => saveReceipt(poll, { serial, turn, file });
   const address = location.origin + addressOf({ poll: poll.id, serial });
   const lead = isGood(kind) ? (isInHall ? "counted.stay" : "counted.text") : kind === "used" && offer ? "used.changeable" : `${kind}.text`;
