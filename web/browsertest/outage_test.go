@@ -251,10 +251,10 @@ func (o *outage) ticketedAtTheClose(t *testing.T) {
 		t.Fatal("the hasty poll did not end")
 	}
 	page := o.browser.open(t, desktop, fmt.Sprint(o.gateway, "/polls/", poll.Job.Id))
-	page.await("#shut-out", "Voters who came in time may have been shut out")
-	wantAll(t, page.text("main"), "Cut short")
+	page.await("#shut-out", "not counted, by")
+	wantAll(t, page.text("main"), "Cut short", "others may have been shut out")
 	if result, err := observing.New(o.client).Result(t.Context(), poll.Job.Id); err == nil {
-		wantAll(t, page.text("#shut-out"), "boathouse become?: 1", result.ShutOut.Sentences()[1])
+		wantAll(t, page.text("#shut-out"), "boathouse become?: 1", result.ShutOut.Headline())
 	}
 	page.inspect("shut-out")
 }

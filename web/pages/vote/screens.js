@@ -1,4 +1,4 @@
-// Everything that the voting page can show. What comes when is in booth.js.
+// Everything that the voting page can show. What comes when is in booth.js and its parts.
 // Only the receipt may look finished: every screen before it says that the vote is not counted.
 
 import { digits, download, facts, h, notice, quoted } from "../common/dom.js";
