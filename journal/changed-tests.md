@@ -918,6 +918,7 @@ None of these changes has had a second reader.
 - `TestGatewaysWorkOffAStall` had two cases at 60% whose voters shared what they learnt, and one at 35%. It now has 70% with voters who cast alone, but its gateways give no room while they are behind, as the product's do. The expected failure at 50% passes on the unchanged model.
 - `TestAVoterSendsOneMoreRequestEachTimeThatTheLagDoubles` is replaced by a bound on the count itself: 2, and one for each 30 s. That is under the old counts at every lag that it tried. Two tests of `Lags` went with it.
 - The tests in `awaited/pauses_test.go` set the pace to 1, 3 or 10 a second. It is now at least 80, so their crowds are larger in proportion, and come slowly enough not to raise it. Their times are the same.
+- `TestOutages/TicketedAtTheClose` looks for the warning's new first sentence, which counts the voter, and no longer for a gateway's name in it. The two audits must now agree on that sentence, and not only on whether to warn. `TestEachTroubleWarnsAndNamesItsGateways` looks for the same names in `Record`, which the audit prints.
 
 ## A box with much to fetch
 

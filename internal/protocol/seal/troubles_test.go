@@ -18,7 +18,7 @@ func TestEachTroubleWarnsAndNamesItsGateways(t *testing.T) {
 	} {
 		sealed := &api.Sealed{Troubles: troubles}
 		signs := seal.Examine(&api.Job{Sealed: sealed}, nil)
-		if said := strings.Join(signs.Sentences(), " "); signs.Possible() != sealed.Warns() || !strings.HasSuffix(said, want) {
+		if said := strings.Join(signs.Record(), " "); signs.Possible() != sealed.Warns() || !strings.HasSuffix(said, want) {
 			t.Errorf("%v is told as %q", troubles, said)
 		}
 	}
