@@ -41,7 +41,7 @@ with gateways apart, and in 70 and not 75 on shared cores. But when two of four 
 
 ### On real nodes
 
-REAL
+Being measured.
 
 ### The patch that lost
 
