@@ -41,7 +41,26 @@ with gateways apart, and in 70 and not 75 on shared cores. But when two of four 
 
 ### On real nodes
 
-Being measured.
+Four cores of a busy shared machine: one for four gateways, one for the other nodes, and two for the lab, which was itself a limit in every run.
+4,200 voters on shared connections came in the 5 s that ended a second before a close. The rules were played alternately, and all six runs passed the checker and lost nobody.
+
+| Rule | First voter to the seal, s | Gateways' CPU, s |
+|---|--:|--:|
+| The one that shipped | 8.5, 9.0, 8.8 | 7.4, 7.8, 7.8 |
+| Stopping at two | 7.3, 9.5, 6.0 | 6.9, 7.9, 4.3 |
+
+The runs of one rule differ by about as much as the rules do, and this crowd was gone before most voters would try a fourth gateway. So it does not settle what the promise costs.
+
+My first workload was too large for these cores: 5,000 voters with TLS connections of their own, who opened the poll in its last 8 s. The lab began them up to 13 s late, and they took up to 21 s to open it.
+Each build ran once, **failed the checker,** and warned. The last column is voters who were owed a receipt and got none, leaving out those whom the lab itself sent too late. Why they got none was not looked into.
+
+| Build | Receipts | Best ten seconds, a second | First voter to the seal, s | Owed |
+|---|--:|--:|--:|--:|
+| Before this rule and pace | 1,328 | 59 | 29.6 | 37 |
+| The one that shipped | 1,827 | 88 | 33.9 | 30 |
+| Stopping at two | 1,646 | 79 | 33.8 | 43 |
+
+No stall was played on real nodes.
 
 ### The patch that lost
 
