@@ -1,13 +1,11 @@
-# Edition 5: its formats, and why it is off
+# Edition 5: its formats, and how it was kept off
 
-Several people build on edition 5 at once, so its number and its fields land before its rules are whole.
+Several people built on edition 5 at once, so its number and its fields landed before its rules were whole. It is now on.
 
-## How it is off
+## How it was kept off
 
-`rules.LatestEdition` stays 4. That is what every node reports, so no network goes on to edition 5, and
-`genesis.NewEdition` stays 4, so no command founds one in it. A test founds one by setting the genesis's edition.
-To play an upgrade on processes, `trial.BuildNextEdition` builds the product with `LatestEdition` raised.
-**To turn it on,** do what [is left](#what-is-left), raise both constants, and delete `latestBegun` and the draft's case in `State.Halted`.
+`rules.LatestEdition` stayed 4. That is what every node reports, so no network went on to edition 5, and
+`genesis.NewEdition` stayed 4, so no command founded one in it. A test founded one by setting the genesis's edition.
 
 | Option | Verdict |
 |---|---|
@@ -164,7 +162,6 @@ That costs one more encoding of each command. The library does not promise its o
 
 ## What is left
 
-- Raise both constants, and delete `latestBegun`, `LatestIn` and the draft's case in `State.Halted`.
 - The ledger's count of `OverWeight` is of rows, so it has repeats, and keeps a voter who was later counted with a lower weight.
 - The simulation's stand-ins carry no work, and stay in edition 4. Only its runs on whole nodes play edition 5.
 - The outside check does not look at who holds work. The lab's checker does.

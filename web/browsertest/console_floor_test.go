@@ -1,7 +1,6 @@
 package browsertest
 
 import (
-	"context"
 	"database/sql"
 	"errors"
 	"path/filepath"
@@ -13,36 +12,11 @@ import (
 	"github.com/chromedp/chromedp/kb"
 	_ "github.com/ncruces/go-sqlite3/driver"
 
-	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
-	"github.com/quorumglass/quorumglass/internal/lab/trial"
-	"github.com/quorumglass/quorumglass/internal/net/client"
-	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
-	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 )
 
-// newOfficeInEdition5 is [newSmallOffice] on a network that has gone on to that edition.
-func newOfficeInEdition5(t *testing.T) *office {
-	var config devnet.Config
-	if rules.LatestEdition < genesis.FifthEdition {
-		var err error
-		config.Binary, err = trial.BuildNextEdition(t.Context(), t.TempDir())
-		must(t, err)
-	}
-	o := newSmallOffice(t, config)
-	if !eventually(func() bool {
-		status, _ := client.Read(t.Context(), o.client, func(ctx context.Context, g *client.Gateway) (*api.GetStatusResponse, error) {
-			return g.Ledger.GetStatus(ctx, new(api.GetStatusRequest))
-		})
-		return status.GetEdition() >= genesis.FifthEdition
-	}) {
-		t.Fatal("edition 5 has not begun")
-	}
-	return o
-}
-
 func TestAChairCanEndEveryMotion(t *testing.T) {
-	o := newOfficeInEdition5(t)
+	o := newSmallOffice(t, devnet.Config{})
 	links := o.makeRoll(11)
 	o.await("#wording", "")
 	if evaluate[bool](o.tab, `["#wording", "#close"].forEach(id => document.querySelector(id).click()), !!document.querySelector("dialog")`) {

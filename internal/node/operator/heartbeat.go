@@ -52,7 +52,7 @@ func (m *membership) heartbeat(ctx context.Context, leaving chan<- struct{}) err
 // beat sends one heartbeat, which is given up when it expires.
 func (m *membership) beat(ctx context.Context, rota *ledgerclient.Rota, interval time.Duration, leaving chan<- struct{}) {
 	atReplica := rota.Next(ctx)
-	outcome, err := rota.Beat(atReplica, m.identity, uint8(rules.LatestIn(m.config.Genesis)))
+	outcome, err := rota.Beat(atReplica, m.identity, rules.LatestEdition)
 	if err != nil && !api.ReasonOf(err).Retryable() {
 		m.lookSoon()         // it may have left
 		m.ledger.Status(ctx) // or its idea of the time may be wrong

@@ -74,7 +74,7 @@ func playBoxed(t *testing.T, seed uint64) (jobs []*api.Job) {
 		p.step()
 	}
 	if seed%2 == 1 {
-		for edition := uint32(rules.FourthEdition); edition <= rules.LatestBegun; edition++ {
+		for edition := uint32(rules.FourthEdition); edition <= rules.LatestEdition; edition++ {
 			p.must(beginEdition(edition))
 			p.shardsAreSilent = seed%4 == 1
 			for range 300 {

@@ -12,7 +12,7 @@ import (
 )
 
 func TestEachShardIsBookedByItself(t *testing.T) {
-	for _, edition := range []uint32{rules.ThirdEdition, rules.FourthEdition, rules.LatestBegun} {
+	for _, edition := range []uint32{rules.ThirdEdition, rules.FourthEdition, rules.LatestEdition} {
 		g := shardedGenesis(2)
 		g.Edition, g.Capacity = edition, 10_000
 		w := boxedWorld(t, g)

@@ -91,7 +91,7 @@ func playRandomly(t *rapid.T) []*api.Event { return playFrom(t, newGenesis(bfv.T
 
 func playLatest(t *rapid.T) []*api.Event {
 	g := boxedGenesis()
-	g.Edition = rules.LatestBegun
+	g.Edition = rules.LatestEdition
 	return playFrom(t, g)
 }
 
@@ -322,7 +322,7 @@ func FuzzCommand(f *testing.F) {
 
 func FuzzCommandAtASealOfEdition4(f *testing.F) { fuzzAtASeal(f, rules.FourthEdition) }
 
-func FuzzCommandAtASealOfTheLatestEdition(f *testing.F) { fuzzAtASeal(f, rules.LatestBegun) }
+func FuzzCommandAtASealOfTheLatestEdition(f *testing.F) { fuzzAtASeal(f, rules.LatestEdition) }
 
 func fuzzAtASeal(f *testing.F, edition uint32) {
 	atTheClose := func(t failer) *world {

@@ -27,7 +27,7 @@ import (
 // arguments. Any may have at=TIME, from the start, and outage=DURATION. One with
 // as=NAME can be sent once more by "again as=NAME". "reach stage=STAGE" quietly
 // requests a job and takes it to that stage. "tick" is an entry with no command.
-func TestScenarios(t *testing.T) { playScenarios(t, rules.LatestBegun, "any", "boxes") }
+func TestScenarios(t *testing.T) { playScenarios(t, rules.LatestEdition, "any", "boxes") }
 
 // A log of an earlier edition must replay as it always did.
 func TestScenariosInTheFourthEdition(t *testing.T) { playScenarios(t, rules.FourthEdition, "any") }

@@ -115,10 +115,10 @@ func TestOnlyAnEditionThatHasBegunStopsAnOlderBuild(t *testing.T) {
 		command := &rulespb.Command{Kind: &rulespb.Command_Edition{Edition: &rulespb.Edition{Number: number}}}
 		return state.Apply(rules.Entry{Time: epoch, Command: command}).Err
 	}
-	if begin(rules.LatestBegun+2) == nil || state.Halted() != nil {
+	if begin(rules.LatestEdition+2) == nil || state.Halted() != nil {
 		t.Fatal("an edition was skipped")
 	}
-	for number := uint32(1); number <= rules.LatestBegun+1; number++ {
+	for number := uint32(1); number <= rules.LatestEdition+1; number++ {
 		if state.Halted() != nil || begin(number) != nil {
 			t.Fatalf("edition %d did not begin", number)
 		}
