@@ -29,8 +29,11 @@ const (
 	rushStretch = 4
 )
 
-// NextSign is how soon a carrier must speak again, once it has had a piece for so long. A long wait so costs few messages.
-func NextSign(had time.Duration) time.Duration { return carrierSilence*2/3 + had/2 }
+// NextSign is how soon a carrier must speak again, once it has had a piece for so long. Each sign wakes
+// an operator, which costs more than the message does. So a long wait has few, and a rush fewer.
+func NextSign(request *api.CarryRequest, had time.Duration) time.Duration {
+	return max(time.Duration(request.GetPatienceMs())*time.Millisecond, carrierSilence)*2/3 + had/2
+}
 
 // A Delivery is one dealing or share on its way to a carrier.
 type Delivery struct {
@@ -51,7 +54,7 @@ type Delivery struct {
 // boxes have given one, and otherwise goes on until ctx ends. One box is enough for TooLate, which is how all spare work ends.
 // No answer proves anything: only the log does.
 func (s *Shard) Carry(ctx context.Context, d Delivery) error {
-	c := &carrying{Delivery: d, shard: s, patience: s.carrierPatience(d), until: make([]time.Time, len(s.boxes)), working: make([]time.Time, len(s.boxes))}
+	c := s.newCarrying(d)
 	first, refusals := d.Job, 0
 	if d.First > 0 {
 		first = uint64(d.First - 1)
@@ -120,18 +123,23 @@ func (s *Shard) noteRoundTrip(took time.Duration) {
 	s.roundTrip.Store(int64(max(min(took, time.Second), 1)))
 }
 
-func (s *Shard) carrierPatience(d Delivery) time.Duration {
+func (s *Shard) newCarrying(d Delivery) *carrying {
 	silence := carrierSilence
 	if s.Health.Rush.Load() || len(d.Attachment) > rpc.LargeBody {
 		silence *= rushStretch
 	}
-	return silence + 2*cmp.Or(time.Duration(s.roundTrip.Load()), unknownRoundTrip)
+	return &carrying{
+		Delivery: d, shard: s, until: make([]time.Time, len(s.boxes)), working: make([]time.Time, len(s.boxes)),
+		request:  &api.CarryRequest{Shard: s.number, Write: d.Write, Attachment: d.Attachment, PatienceMs: uint32(silence.Milliseconds())},
+		patience: silence + 2*cmp.Or(time.Duration(s.roundTrip.Load()), unknownRoundTrip),
+	}
 }
 
 // carrying is a delivery under way.
 type carrying struct {
 	Delivery
 	shard    *Shard
+	request  *api.CarryRequest
 	patience time.Duration
 
 	mu sync.Mutex
@@ -182,7 +190,7 @@ func (c *carrying) ask(ctx context.Context, peer int) error {
 		GotConn:        func(httptrace.GotConnInfo) { c.countOn(peer, c.patience) },
 		Got1xxResponse: firstOnly(uploading),
 	})
-	stream, err := c.shard.boxes[peer].work.Carry(ctx, &api.CarryRequest{Shard: c.shard.number, Write: c.Write, Attachment: c.Attachment})
+	stream, err := c.shard.boxes[peer].work.Carry(ctx, c.request)
 	if err != nil {
 		return rpc.Refusal(err)
 	}

@@ -68,7 +68,7 @@ func works(d time.Duration) carrying {
 	return func(ctx context.Context, say say) error {
 		for began := time.Now(); time.Since(began) < d && ctx.Err() == nil; {
 			say(api.CarryResponse_STEP_CHECKED)
-			sleep.For(ctx, min(boxclient.NextSign(time.Since(began)), d-time.Since(began)))
+			sleep.For(ctx, min(boxclient.NextSign(nil, time.Since(began)), d-time.Since(began)))
 		}
 		say(api.CarryResponse_STEP_TAKEN)
 		return nil

@@ -43,7 +43,7 @@ func (s service) Carry(ctx context.Context, request *api.CarryRequest, stream *c
 	if request.Write == nil && callerOf(ctx).role == member {
 		return api.Refuse(api.Reason_REASON_MALFORMED, "the request has no write")
 	}
-	return carrier.Report(ctx, stream.Send, func(ctx context.Context, progress *carrier.Progress) error {
+	return carrier.Report(ctx, request, stream.Send, func(ctx context.Context, progress *carrier.Progress) error {
 		_, err := answer(s.box, func(o *opening) (any, error) { return nil, o.carrier.Carry(ctx, request, progress) })
 		return err
 	})

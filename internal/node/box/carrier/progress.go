@@ -26,7 +26,7 @@ func (p *Progress) response(shares []*api.Share) *api.CarryResponse {
 
 // Report runs carry, and meanwhile tells its member how it is going. It speaks only as often as the member
 // needs, so most steps are never said. A member that is slow to read keeps nothing else waiting.
-func Report(ctx context.Context, send func(*api.CarryResponse) error, carry func(context.Context, *Progress) error) error {
+func Report(ctx context.Context, request *api.CarryRequest, send func(*api.CarryResponse) error, carry func(context.Context, *Progress) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	p := &Progress{stuck: make(chan struct{}, 1), shares: make(chan []*api.Share, 1)}
@@ -34,7 +34,7 @@ func Report(ctx context.Context, send func(*api.CarryResponse) error, carry func
 	first, began, done := p.response(nil), time.Now(), make(chan error, 1)
 	go func() { done <- carry(ctx, p) }()
 
-	timer := time.NewTimer(boxclient.NextSign(0))
+	timer := time.NewTimer(boxclient.NextSign(request, 0))
 	defer timer.Stop()
 	err := send(first)
 	for stuck := p.stuck; err == nil; {
@@ -42,7 +42,7 @@ func Report(ctx context.Context, send func(*api.CarryResponse) error, carry func
 		case shares := <-p.shares:
 			err = send(p.response(shares))
 		case <-timer.C:
-			timer.Reset(boxclient.NextSign(time.Since(began)))
+			timer.Reset(boxclient.NextSign(request, time.Since(began)))
 			err = send(p.response(nil))
 		case <-stuck:
 			timer.Stop()

@@ -122,7 +122,7 @@ func (r *rig) piece(id uint64, member int, attachment string) *api.CarryRequest 
 func (r *rig) send(request *api.CarryRequest, heard func(*api.CarryResponse)) <-chan error {
 	verdict := make(chan error, 1)
 	go func() {
-		verdict <- Report(r.t.Context(), func(response *api.CarryResponse) error {
+		verdict <- Report(r.t.Context(), request, func(response *api.CarryResponse) error {
 			if heard != nil {
 				heard(response)
 			}
