@@ -32,9 +32,7 @@ type parcel struct {
 	restUntil time.Time
 	// checking is how long the check took, with its wait for a processor.
 	checking time.Duration
-	// left ends the wait in the queue.
-	left   func()
-	landed chan outcome
+	landed   chan outcome
 }
 
 func (p *parcel) size() int { return len(p.Attachment) + p.loggedSize() }
@@ -126,6 +124,7 @@ func (c *Carrier) awaitTurn(ctx context.Context, piece *holder.Piece, progress *
 
 // deliver tries until the log settles the piece. So the piece keeps its turn until the spares can see that they are not needed.
 func (c *Carrier) deliver(ctx context.Context, l *lane, p parcel) error {
+	defer p.discount()
 	for {
 		began := time.Now()
 		landed, settled, err := c.try(ctx, l, p)
@@ -151,14 +150,12 @@ func (c *Carrier) deliver(ctx context.Context, l *lane, p parcel) error {
 
 // try queues a copy of the parcel, since its flight may outlast the call.
 func (c *Carrier) try(ctx context.Context, l *lane, p parcel) (landed outcome, settled bool, err error) {
-	p.left, p.landed = c.cfg.Holder.Waiting(), make(chan outcome, 1)
+	// No member can make a try slow, so none is to be blamed while one is.
+	defer c.cfg.Holder.Waiting()()
+	p.landed = make(chan outcome, 1)
 	l.change(func(q *queue) { q.add(&p) })
 	if settled, err = awaitLog(ctx, c.cfg.Holder, p.Piece, p.landed, &landed); settled {
-		l.change(func(q *queue) {
-			if q.withdraw(&p) {
-				p.left()
-			}
-		})
+		l.change(func(q *queue) { q.withdraw(&p) })
 	}
 	return landed, settled, err
 }

@@ -203,6 +203,22 @@ func TestSharesOutliveAnOutageOfTheLedgerThatIsLongerThanTheirWords(t *testing.T
 	})
 }
 
+// Words for no piece still get through, and must not be taken to show that the shard served.
+func TestNobodyIsNamedWhileLinksBetweenBoxesAreTooThinForTheirDealings(t *testing.T) {
+	withNetwork(t, 3, func(t *testing.T, n *network) {
+		size := len(n.deal(n.Request(n.Spec(time.Hour)).Job, n.Operators[0]).Attachment)
+		for i, box := range n.Boxes[:2] {
+			box.Host.SetRate(size/20, hostsOf(n.Boxes[i+1:])...)
+		}
+		spec := n.Spec(time.Hour)
+		spec.KeygenWindowMs = (15 * time.Second).Milliseconds()
+		final := n.AwaitStage(must(organising.New(n.Client).Request(n.Context(), n.Treasury, spec)), api.Stage_STAGE_VOTING).Final
+		if final.GetFailure() != api.Failure_FAILURE_LEDGER_UNAVAILABLE || len(final.Absent) > 0 {
+			t.Errorf("the poll ended as %v", final)
+		}
+	})
+}
+
 func TestNoWorkIsReadFromStrangersAndTheirFloodLosesNoVoter(t *testing.T) {
 	withNetwork(t, 3, func(t *testing.T, n *network) {
 		p := n.Request(n.Spec(20 * time.Second))

@@ -16,9 +16,6 @@ const longestSilence = intake.HeldLife
 
 // fly gives each parcel one outcome. A batch with none is for results.
 func (c *Carrier) fly(ctx context.Context, batch []*parcel) {
-	for _, p := range batch {
-		p.left()
-	}
 	if len(batch) > 0 {
 		c.cfg.Metrics.batches.Observe(float64(len(batch)))
 	}

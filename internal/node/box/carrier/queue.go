@@ -32,13 +32,9 @@ type queue struct {
 
 func (q *queue) add(p *parcel) { q.waiting = append(q.waiting, p) }
 
-// withdraw reports whether a parcel was still waiting.
-func (q *queue) withdraw(p *parcel) bool {
-	at := slices.Index(q.waiting, p)
-	if at >= 0 {
-		q.waiting = slices.Delete(q.waiting, at, at+1)
-	}
-	return at >= 0
+// withdraw does nothing if the parcel has left.
+func (q *queue) withdraw(p *parcel) {
+	q.waiting = slices.DeleteFunc(q.waiting, func(other *parcel) bool { return other == p })
 }
 
 // next returns a batch if one is to leave now. Otherwise it says when to ask again, which is the zero time if only an event can matter.
