@@ -68,7 +68,7 @@ type Options struct {
 	// A batch has 2 seconds more for each ballot, in which a gateway gathers it.
 	Timeout time.Duration
 	// MemberWait is how long to wait, for all batches together, when too many of
-	// the members or boxes that keep the ballots are down. The default is Timeout.
+	// the members or boxes that keep the ballots, dealings and proofs are down. The default is Timeout.
 	MemberWait time.Duration
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -419,7 +420,11 @@ func (f *fixture) testBallotsLost(t *testing.T) {
 		must(0, node.Start())
 	}
 	archive, unavailable := f.export(t)
-	if len(unavailable) != fixtureBallots {
+	lost := fixtureBallots
+	if job := must(f.client.Job(t.Context(), f.id)); job.Edition >= genesis.FifthEdition { // its work was at the boxes too
+		lost += len(job.Dealings) + len(job.Shares)
+	}
+	if len(unavailable) != lost {
 		t.Errorf("the export lacks %v", unavailable)
 	}
 	for _, report := range []*audit.Report{

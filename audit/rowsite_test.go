@@ -186,5 +186,5 @@ func (p *rowPoll) signFalseSum() {
 		signature := &api.BoxSignature{Keeper: uint32(i + 1), Signature: ed25519.Sign(key, intake.FirstEra(s.Genesis.ID()).Summed(job, summed))}
 		go ledger.OfferTotal(ctx, &api.SubmitTotalRequest{Summed: summed, Signature: signature, Total: total.Bytes()})
 	}
-	s.AwaitStage(p.ID, api.Stage_STAGE_COMPLETE)
+	s.AwaitStage(p.ID, api.Stage_STAGE_DECRYPTING)
 }

@@ -84,13 +84,18 @@ func (s *rowSite) runPolls(polls map[string]*rowPoll, whileWhole func()) {
 	s.changeRoll(&api.ChangeRoll{Roll: polls["standing"].Job.RollID(), Follows: 3}, 4)
 	whileWhole()
 
-	polls["false-sum"], polls["no-total"] = s.plainPoll(2), s.plainPoll(2)
+	// From edition 5 its shares need the boxes, so it must outlast the other.
+	polls["false-sum"] = s.request(8*time.Second, func(spec *api.JobSpec) { spec.DecryptWindowMs = 60_000 })
+	polls["false-sum"].cast(polls["false-sum"].first(organising.Voter{}, 0))
+	polls["false-sum"].cast(polls["false-sum"].first(organising.Voter{Serial: 1}, 0))
+	polls["no-total"] = s.plainPoll(2)
 	for _, box := range s.Boxes {
 		box.Stop()
 	}
 	polls["false-sum"].signFalseSum()
 	s.AwaitStage(polls["no-total"].ID, api.Stage_STAGE_FAILED)
 	s.Start()
+	s.AwaitStage(polls["false-sum"].ID, api.Stage_STAGE_COMPLETE)
 
 	polls["no-shares"] = s.plainPoll(2)
 	s.Operators[0].Kill()
