@@ -1,6 +1,7 @@
 package audit_test
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
@@ -420,8 +421,8 @@ func (f *fixture) testBallotsLost(t *testing.T) {
 		must(0, node.Start())
 	}
 	archive, unavailable := f.export(t)
-	lost := fixtureBallots
-	if job := must(f.client.Job(t.Context(), f.id)); job.Edition >= genesis.FifthEdition { // its work was at the boxes too
+	lost, job := fixtureBallots, must(f.client.Job(t.Context(), f.id))
+	if job.Edition >= genesis.FifthEdition { // its work was at the boxes too
 		lost += len(job.Dealings) + len(job.Shares)
 	}
 	if len(unavailable) != lost {
@@ -435,7 +436,17 @@ func (f *fixture) testBallotsLost(t *testing.T) {
 			t.Errorf("got %+v", report)
 		}
 	}
-	if result := must(observing.New(f.client).Result(t.Context(), f.id)); !slices.Equal(result.Counts, []uint64{fixtureBallots, 0}) {
-		t.Errorf("the tally is %v", result.Counts)
+	counts := job.Final.Counts
+	if job.Edition < genesis.FifthEdition {
+		counts = must(observing.New(f.client).Result(t.Context(), f.id)).Counts
+	} else {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		if result, err := observing.New(f.client).Result(ctx, f.id); api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE {
+			t.Errorf("with no proof left, the result is %v, %v", result, err)
+		}
+	}
+	if !slices.Equal(counts, []uint64{fixtureBallots, 0}) {
+		t.Errorf("the tally is %v", counts)
 	}
 }

@@ -163,5 +163,7 @@ That costs one more encoding of each command. The library does not promise its o
 ## What is left
 
 - The ledger's count of `OverWeight` is of rows, so it has repeats, and keeps a voter who was later counted with a lower weight.
+- A result needs its shares' proofs until the retention ends, and only boxes have them. So it cannot be read while its whole shard is down or wiped, as it could before. Giving it unproved would let any gateway hold the proofs back.
+- No poll of version 4 is refused for want of upgraded gateways. With one on 3.1 and one on 4, voters went on to the second, and the result was clean. With all on 3.1 nobody could vote.
 - The simulation's stand-ins carry no work, and stay in edition 4. Only its runs on whole nodes play edition 5.
 - The outside check does not look at who holds work. The lab's checker does.
