@@ -16,8 +16,7 @@ const BoxEdition = 3
 // ServiceEdition is the first edition of the rules in which beats carry evidence of service.
 const ServiceEdition = 4
 
-// FifthEdition is not yet whole, and may still change, so it is off: no node offers it, and no command founds a
-// network in it. Tests do, by setting [Genesis.Edition]. journal/edition-5.md says what it gains, and how to turn it on.
+// FifthEdition is that of version 4, in which dealings and shares go to boxes too.
 const FifthEdition = 5
 
 // ShardCapacity is the ballots a second that one shard has been shown to serve, with a keeper down. Edition 4's rules depend on it.
