@@ -82,6 +82,6 @@ func Defaults() *Tunables {
 		Rejoin: 50 * time.Millisecond, TidyEvery: 5 * time.Second, ScrubRest: 24 * time.Hour, ScrubRate: 32 << 20,
 		SegmentBytes: 256 << 20, SegmentAge: 10 * time.Minute, OldRest: time.Hour,
 		Quota: 1 << 30, OwnQuota: 128 << 20, MostReserve: 16 << 30,
-		AddAfter: 8, LargePoll: 1024, SumBytes: 256 << 20, Decrypting: min(max(16*runtime.NumCPU(), 100), 320),
+		AddAfter: 8, LargePoll: 1024, SumBytes: 256 << 20, Decrypting: min(16*runtime.NumCPU(), 320),
 	}
 }

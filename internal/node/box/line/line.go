@@ -27,6 +27,8 @@ const (
 	leastPlaces, mostPlaces = 100, 1024
 	// idleGrowth takes them from the least to the most within a member's 5 s.
 	idleGrowth = 4
+	// calm is how soon a small machine that stays idle gets the least places. Until then it has only as many as its processors can end briskly.
+	calm = 400 * time.Millisecond
 )
 
 // A Line is for one goroutine at a time.
@@ -100,10 +102,14 @@ func (l *Line) End(id uint64, now time.Time) {
 // NoteLoad is told several times a second, while polls wait, whether any machine is known to be busy. If none has
 // been for as long as a poll takes, and yet no poll has ended, the places are held for want of members. So there are more.
 func (l *Line) NoteLoad(now time.Time, busy bool) {
-	if busy {
+	switch still := min(now.Sub(l.stirred), now.Sub(l.moved)); {
+	case busy:
 		l.stirred = now
-	} else if len(l.inside) >= int(l.places) && min(now.Sub(l.stirred), now.Sub(l.moved)) >= brisk {
+	case len(l.inside) < int(l.places):
+	case still >= brisk:
 		l.places, l.stirred = min(idleGrowth*l.places, mostPlaces), now
+	case still >= calm:
+		l.places = max(l.places, leastPlaces)
 	}
 }
 

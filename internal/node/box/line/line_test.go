@@ -162,3 +162,18 @@ func TestBugAPollsTurnComesAfterItsMembersFiveSeconds(t *testing.T) {
 		t.Errorf("a poll waits %v behind 2,000 stuck ones, and on busy machines %v behind 300", idle, busy)
 	}
 }
+
+func TestASmallMachineTakesMorePollsOnlyIfItStaysIdle(t *testing.T) {
+	const small = 16
+	for busy, want := range map[bool]int{true: small, false: leastPlaces} {
+		l, called := lineOf(small, 1000), 0
+		for wait := time.Duration(0); wait < brisk; wait += 50 * time.Millisecond {
+			l.NoteLoad(noon.Add(wait), busy)
+			ids, _ := l.Call(noon.Add(wait), false)
+			called += len(ids)
+		}
+		if called != want {
+			t.Errorf("busy %v: %d polls were called, and not %d", busy, called, want)
+		}
+	}
+}
