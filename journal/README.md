@@ -35,6 +35,7 @@ before this repository and is not in it.
 | [checkers-allowances](checkers-allowances.md) | which of the checkers' allowances were taken back, and why the rest stay |
 | [a-gateways-evidence](a-gateways-evidence.md) | how a gateway shows that it served through a close, and what it cannot show |
 | [replicas-in-edition-5](replicas-in-edition-5.md) | the index and the relay, a long line for draws, the applying thread, and syncs in a row |
+| [members-at-the-boxes](members-at-the-boxes.md) | a member's way to its carrier and round it, early proofs, an operator's CPU time, and processors that fall short |
 | [gateways-in-edition-5](gateways-in-edition-5.md) | how gateways tell of a dead shard, a crowd and a voter who is too heavy |
 | [gateway-3](gateway-3.md) | who a gateway awaits, its one queue, and what overload still costs |
 | [members-of-version-3](members-of-version-3.md) | when a member opens, notes and prepares, and how it learns of a moved close |

@@ -943,3 +943,10 @@ None of these changes has had a second reader.
 - `TestALiveAudit/ballots_lost` is **weaker in edition 5**. With every box wiped the export lacks dealings and proofs too, and the result must be `Unavailable`, with the right counts in the log. Edition 4 is held as before.
 - The simulation's stand-ins are pinned to edition 4.
 - The lab's checker is stricter in edition 5 about when a seal is due, and who holds work. It is looser in four ways, each of them a new rule: the key window needs the shard's quorum; a crowd that the log shows puts the last moment off; a poll may warn that it was full if it refused a ballot as `OverWeight`; and a request's own draw window replaces the network's.
+
+## Members at the boxes
+
+None of these changes has had a second reader.
+
+- `TestBugPollsSealedTogetherAllMissIfProcessorsFallShort` passed once spares stood down. Its case is now `TestSparesLeaveProcessorsThatFallShortToTheSharesThatAreNeeded`, which allows no poll to miss where it allowed two in three. The bug's test has four fifths of those processors, and still fails.
+- Two tests of `ledgerclient` call `DeliverBy` and `Submit`, which are the halves of the deleted `WriteBy`. They assert the same.

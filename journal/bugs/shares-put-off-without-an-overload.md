@@ -29,3 +29,5 @@ Putting the boxes' real line into that model changed nothing: all 300 still miss
 | with spares last | 0 | 50 | 141 | 195 | 300 |
 
 It would pass the test, but only moves the edge, fails polls that complete today, and puts the spares' work into the voters' last rush.
+
+**Narrowed in version 4.** Spares stand down when processors fall short, and a small box begins with fewer places. [The figures](../members-at-the-boxes.md#when-processors-fall-short) show that the edge has moved, and is still there.
