@@ -72,7 +72,7 @@ What is left of the close is flat: 26 ms a poll at the operators, of which 3.4 a
 
 So that moves the edge, and does not remove it. To have all of a poll's members prepare at one time did neither. In that model each seat has a process, so nothing but a signal from outside could put its polls in order.
 
-**A small box begins with fewer places in [the line](a-line-of-polls.md).** It had at least 100, however few its processors. It now has 16 for each, and 100 once it has been idle and full for 400 ms.
+**A small box begins with fewer places in [the line](a-line-of-polls.md).** It had at least 100, however few its processors. It now has 16 for each, and 100 once it has been idle and full for 700 ms.
 400 polls closed together, with 20 s to decrypt, and all nodes were moved to one core just before. These are single runs.
 
 | | Polls with a key | Complete |
@@ -81,7 +81,7 @@ So that moves the edge, and does not remove it. To have all of a poll's members 
 | Edition 5, with 100 places | 400 | 6 |
 | Edition 5, with the 16 places of one processor | about 250 | 64 |
 
-The first and last ran side by side, which left too little for all the keys, and most shares unprepared. With 100 places those polls advanced together for the whole window, and every delay after which somebody helps out ran out.
+That 700 ms was 400 in the last run. The first and last ran side by side, which left too little for all the keys, and most shares unprepared. With 100 places those polls advanced together for the whole window, and every delay after which somebody helps out ran out.
 The cost is that on a small, busy box fewer stuck polls can keep another waiting.
 
 **Not mended.** A box knows only its own processors, so members that share far fewer still miss together.

@@ -27,8 +27,8 @@ const (
 	leastPlaces, mostPlaces = 100, 1024
 	// idleGrowth takes them from the least to the most within a member's 5 s.
 	idleGrowth = 4
-	// calm is how soon a small machine that stays idle gets the least places. Until then it has only as many as its processors can end briskly.
-	calm = 400 * time.Millisecond
+	// calm is how soon a small machine that stays idle gets the least places, and longer than a distant poll takes. Until then it has only as many as its processors can end briskly.
+	calm = 700 * time.Millisecond
 )
 
 // A Line is for one goroutine at a time.
