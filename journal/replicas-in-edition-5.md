@@ -19,6 +19,7 @@ A replica has no use for the poll's number in `GetBlobs`, since the index gives 
 
 The design sent relayed work to the keeper's own box. A poll's pieces then pass as many turnstiles as there are replicas, so it goes first to the box that its poll prefers.
 No box is believed: after "taken" the replica catches up and looks, and tries the next box if its state does not show it. At first it turned a box's `TooLarge` into `Unavailable`, so an oversized dealing was sent again for two minutes. An old test caught that.
+It also gave up at a box's `TooLate`. Once every replica began at the same box, one liar could so fail a poll and have its members named, which the carrier's tests showed.
 
 A shard is *behind* if its latest work says so, and none has said otherwise for 250 ms. Spares then wait ten times as long. Holding them back outright was rejected, since one lying box could then fail a poll that has a dead member.
 The pacer first narrowed four times a second while a shard was behind, and an overloaded network's keys fell to two a second. A box reports a wait of 2 s, so the window now narrows once in that time. That change was not measured by itself.
@@ -31,8 +32,11 @@ Of 450 polls requested at once on one core, 3.1 charged 300 and failed them afte
 |---|---|
 | A replica refuses, as planned | That refusal cannot be signed, since another replica may take the same write. A client that asked again could pay twice |
 | The rules estimate the rate of draws | In a burst the estimate has not yet risen, and in a steady stream the line is short anyway |
-| **The rules refuse a request with no draw window while 96 wait for each shard** | **Chosen.** The quote says so too, so the commands and the console need no change |
+| **The rules refuse a request with no draw window while 96 wait for each shard** | **Chosen.** A quote then comes with a window. If the line grows after the quote, the library asks again, but the commands and the console show the refusal |
 | **A replica holds such requests for up to 10 s while 64 wait** | **Chosen as well.** Otherwise a fast network would refuse a burst from a client of 3.1, which it used to serve |
+
+That scene was played again in edition 5, once in each way. Through `Request`, all 450 had keys within 193 s, in order. A program that signs its own request and does not ask again got 149 keys, and 301 refusals that cost it nothing.
+The slowest answer to a request took 39 s. How many polls a second a large network can open was not measured.
 
 A poll with a draw window can still fail, if its close comes before the network can make the keys ahead of it. At half of its time it goes to the front.
 Beacons are made only for the first 256 of each shard, since a replica repeats its parts ten times a second.
