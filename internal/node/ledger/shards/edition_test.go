@@ -17,9 +17,6 @@ import (
 
 // heldInEditionFour runs a network that awaits only the boxes of its second shard, of which one is too few.
 func heldInEditionFour(t *testing.T, test func(*testing.T, *bubble.Network)) {
-	if rules.LatestEdition < genesis.FifthEdition {
-		t.Skip("no network goes on to edition 5 until it is turned on")
-	}
 	t.Parallel()
 	config := bubble.Config{Replicas: 3, Shards: 2, Stopped: true, Genesis: func(g *genesis.Genesis) { g.Edition = rules.FourthEdition }}
 	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
