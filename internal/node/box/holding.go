@@ -44,8 +44,16 @@ func (l workLog) Record(ctx context.Context, job uint64) (*api.Job, error) {
 }
 
 func (l workLog) IsOpen(job uint64) bool {
-	_, open := l.o.store.Poll(job)
-	return open
+	if _, open := l.o.store.Poll(job); open {
+		return true
+	}
+	record := l.o.follower.Known(job)
+	return l.o.closedBeforeBoxes(record) && !record.Stage.Final()
+}
+
+// closedBeforeBoxes is true of a poll that had its total before edition 3. The store has never heard of it, yet its shares go to shard 0.
+func (o *opening) closedBeforeBoxes(record *api.Job) bool {
+	return o.shard == 0 && record.GetClosed() != nil && !record.Boxed()
 }
 
 func (l workLog) CatchUp(ctx context.Context) {

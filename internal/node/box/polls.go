@@ -55,6 +55,9 @@ func (p *openPolls) read(leaves []*evidence.Leaf, changed []uint64) {
 			told[leaf.Job] = true
 			p.tell(leaf.Job, nil)
 		}
+		if leaf.GetFinal() != nil && p.o.closedBeforeBoxes(p.o.follower.Known(leaf.Job)) {
+			p.watcher.Ended(leaf.Job)
+		}
 		if rows, _ := p.o.workOf(leaf); len(rows) > 0 {
 			p.watcher.Worked(leaf.GetWorked())
 		}
