@@ -39,6 +39,7 @@ before this repository and is not in it.
 | [gateways-in-edition-5](gateways-in-edition-5.md) | how gateways tell of a dead shard, a crowd and a voter who is too heavy |
 | [gateway-3](gateway-3.md) | who a gateway awaits, its one queue, and what overload still costs |
 | [members-of-version-3](members-of-version-3.md) | when a member opens, notes and prepares, and how it learns of a moved close |
+| [checking-work-at-a-box](checking-work-at-a-box.md) | what a box knows of its polls, when it says that it is behind, and what a dealing or a share costs it |
 | [box-store](box-store.md) | how a ballot box keeps ballots, and what a shard costs |
 | [work-in-the-store](work-in-the-store.md) | how a box keeps dealings and shares |
 | [boxes-from-memory](boxes-from-memory.md) | what a box keeps in memory for a ballot, and where the rest of its time goes |

@@ -950,3 +950,8 @@ None of these changes has had a second reader.
 
 - `TestBugPollsSealedTogetherAllMissIfProcessorsFallShort` passed once spares stood down. Its case is now `TestSparesLeaveProcessorsThatFallShortToTheSharesThatAreNeeded`, which allows no poll to miss where it allowed two in three. The bug's test has four fifths of those processors, and still fails.
 - Two tests of `ledgerclient` call `DeliverBy` and `Submit`, which are the halves of the deleted `WriteBy`. They assert the same.
+
+## Work at a box
+
+- The lab's report notes a box that runs apart as over its memory at 2 GiB, and no longer at 1. That follows docs/limits.md, since a box now has the caches that a replica had. A replica with a box inside is still held to 3 GiB.
+- `TestASpillLeavesANearlyFullDiskAlone` says that the disk is short by a function, in place of a reserve of 2⁶² bytes. Its assertion is the same.

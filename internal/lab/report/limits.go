@@ -12,7 +12,10 @@ import (
 const mostLag, labSaturated, longestSaturated = 0.5, 0.9, 1
 
 // documentedMB is each kind's memory in docs/limits.md. A gateway's is with a full queue.
-var documentedMB = map[string]float64{history.Ledger: 2 << 30 / 1e6, history.Box: 1 << 30 / 1e6, history.Gateway: 4 << 30 / 1e6, history.Operator: 1 << 30 / 1e6}
+var documentedMB = map[string]float64{history.Ledger: 2 << 30 / 1e6, history.Box: 2 << 30 / 1e6, history.Gateway: 4 << 30 / 1e6, history.Operator: 1 << 30 / 1e6}
+
+// innerBoxMB is less than a box's, since only one of it and its replica checks dealings and shares.
+const innerBoxMB = 1 << 30 / 1e6
 
 func (r *Report) findLimits() {
 	if r.SendLag.P99 > mostLag {
@@ -30,7 +33,7 @@ func (r *Report) findLimits() {
 	for _, kind := range nodeKinds {
 		most := documentedMB[kind]
 		if kind == history.Ledger && r.history.Run.Workload.Network.Shards == 0 {
-			most += documentedMB[history.Box]
+			most += innerBoxMB
 		}
 		if r.PeakPSS[kind] > most {
 			r.OverMemory = append(r.OverMemory, kind)

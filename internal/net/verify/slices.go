@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -135,48 +136,56 @@ func (v *Verifier) summed(ctx context.Context, job *api.Job) (*summed, error) {
 	})
 }
 
-// sum gives all its arithmetic to compute, and none of its reading, which may wait for other nodes.
+// sum gives compute all its arithmetic, and nothing that may wait for another node.
 func (v *Verifier) sum(ctx context.Context, job *api.Job, jobContext *bfv.Job, compute func(func() error) error) (_ *summed, size int, err error) {
-	params, sum := jobContext.Params(), &summed{slices: v.spill.get(job.Id)}
-	if sum.slices == nil {
-		if sum.slices, err = v.addDealings(ctx, job, params, compute); err != nil {
-			return nil, 0, err
-		}
+	var keys []*bfv.OperatorKey // one for each verifier that is wanted
+	switch {
+	case job.Stage.Final():
+	case jobContext.Params().Version == bfv.V2:
+		keys, err = v.committeeKeys(ctx, job)
+	default: // a later share rests on its slice alone
+		keys = make([]*bfv.OperatorKey, len(job.Drawn.Committee))
 	}
-	if job.Stage.Final() {
-		return sum, sum.size(), nil
-	}
-	keys := make([]*bfv.OperatorKey, len(job.Drawn.Committee))
-	if params.Version == bfv.V2 { // a later share rests on its slice alone
-		if keys, err = v.committeeKeys(ctx, job); err != nil {
-			return nil, 0, err
-		}
-	}
-	sum.verifiers = make([]*bfv.ShareVerifier, len(keys))
-	err = compute(func() (err error) {
-		for i := 0; i < len(keys) && err == nil; i++ {
-			sum.verifiers[i], err = jobContext.NewShareVerifier(bfv.Digest(job.Keyed.KeyDigest), i+1, keys[i], sum.slices[i])
+	sum := new(summed)
+	take := func(slices [][]byte) (err error) {
+		sum.slices = slices
+		for i := 0; slices != nil && i < len(keys) && err == nil; i++ {
+			var verifier *bfv.ShareVerifier
+			verifier, err = jobContext.NewShareVerifier(bfv.Digest(job.Keyed.KeyDigest), i+1, keys[i], slices[i])
+			sum.verifiers = append(sum.verifiers, verifier)
 		}
 		return err
-	})
-	return sum, sum.size(), err
-}
-
-func (v *Verifier) addDealings(ctx context.Context, job *api.Job, params *bfv.Params, compute func(func() error) error) (slices [][]byte, err error) {
-	err = v.summing.Do(ctx, int64(len(job.Keyed.Dealings)*params.MaxDealingSize()), func() error {
-		dealings, err := v.readDealings(ctx, job)
-		if err != nil {
-			return err
-		}
-		return compute(func() (err error) {
-			slices, err = params.SumSlices(dealings)
-			return err
+	}
+	if err == nil && v.spill.has(job.Id) {
+		err = compute(func() error { return take(v.spill.get(job.Id)) })
+	}
+	if err != nil || sum.slices != nil {
+		return sum, sum.size(), err
+	}
+	err = v.withDealings(ctx, job, jobContext.Params(), func(dealings [][]byte) error {
+		return compute(func() error {
+			slices, err := jobContext.Params().SumSlices(dealings)
+			return cmp.Or(err, take(slices))
 		})
 	})
 	if err == nil && !job.Stage.Final() && v.slices.Bytes() > sliceBudget/2 {
-		v.spill.put(job.Id, slices)
+		v.spill.put(job.Id, sum.slices)
 	}
-	return slices, err
+	return sum, sum.size(), err
+}
+
+// withDealings bounds how many are in memory, though thousands of polls may close unprepared.
+func (v *Verifier) withDealings(ctx context.Context, job *api.Job, params *bfv.Params, use func([][]byte) error) error {
+	bytes := min(int64(len(job.Keyed.Dealings)*params.MaxDealingSize()), summingBudget)
+	if err := v.summing.Acquire(ctx, bytes); err != nil {
+		return err
+	}
+	defer v.summing.Release(bytes)
+	dealings, err := v.readDealings(ctx, job)
+	if err != nil {
+		return err
+	}
+	return use(dealings)
 }
 
 func (v *Verifier) readDealings(ctx context.Context, job *api.Job) ([][]byte, error) {

@@ -23,8 +23,8 @@ const leastFree = 1 << 30
 // goes wrong with it costs only that. It is safe for concurrent use.
 type spill struct {
 	dir string
-	// reserved is how much of the disk it leaves free, if not leastFree.
-	reserved uint64
+	// isShort, if set, says that the disk has no room to spare, though it has leastFree.
+	isShort func() bool
 
 	mu sync.Mutex
 	// file is nil while no job has a place.
@@ -53,7 +53,7 @@ func (s *spill) put(job uint64, parts [][]byte) {
 // hasRoom keeps the spill from being what fills the disk, which would stop the replica.
 func (s *spill) hasRoom() bool {
 	usage, err := vfs.Default.GetDiskUsage(cmp.Or(s.dir, os.TempDir()))
-	return err == nil && usage.AvailBytes > cmp.Or(s.reserved, leastFree)
+	return err == nil && usage.AvailBytes > leastFree && (s.isShort == nil || !s.isShort())
 }
 
 func (s *spill) reserve(job uint64, place spilled) (*os.File, int64) {
@@ -72,6 +72,12 @@ func (s *spill) reserve(job uint64, place spilled) (*os.File, int64) {
 	}
 	s.places[job], s.end = place, place.offset+int64(place.size)
 	return s.file, place.offset
+}
+
+func (s *spill) has(job uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.places[job].size > 0
 }
 
 // get returns nil unless it has exactly what was put.

@@ -43,7 +43,7 @@ func TestASpillGivesBackWhatWasPutOrNothing(t *testing.T) {
 }
 
 func TestASpillLeavesANearlyFullDiskAlone(t *testing.T) {
-	s := &spill{dir: t.TempDir(), reserved: 1 << 62}
+	s := &spill{dir: t.TempDir(), isShort: func() bool { return true }}
 	if s.put(1, [][]byte{{1}}); s.file != nil {
 		t.Error("it took room that is reserved")
 	}

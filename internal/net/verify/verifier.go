@@ -9,6 +9,8 @@ import (
 	"crypto/sha256"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
@@ -50,7 +52,7 @@ type Verifier struct {
 	network records.Network
 	pool    *sched.Scheduler
 	room    *sched.Room
-	summing *sched.Room
+	summing *semaphore.Weighted
 	blob    BlobReader
 	dealing DealingReader
 
@@ -74,7 +76,7 @@ func New(network records.Network, pool *sched.Scheduler, blob BlobReader, dir st
 		network: network,
 		pool:    pool,
 		room:    sched.NewRoom(checkingBudget),
-		summing: sched.NewRoom(summingBudget),
+		summing: semaphore.NewWeighted(summingBudget),
 		blob:    blob,
 		dealing: func(ctx context.Context, _ *api.Job, dealing *api.Dealing) ([]byte, error) {
 			return blob(ctx, [32]byte(dealing.Hash))
@@ -92,6 +94,12 @@ func New(network records.Network, pool *sched.Scheduler, blob BlobReader, dir st
 // WithDealings is for a node that does not find dealings by their hashes alone. It must come before any other call.
 func (v *Verifier) WithDealings(read DealingReader) *Verifier {
 	v.dealing = read
+	return v
+}
+
+// Sparing has the file leave alone a disk that is short of room by the node's own measure. It must come before any other call.
+func (v *Verifier) Sparing(isShort func() bool) *Verifier {
+	v.spill.isShort = isShort
 	return v
 }
 

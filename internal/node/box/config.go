@@ -16,7 +16,7 @@ import (
 )
 
 // HeapCeiling is the heap that the process of a box that runs apart should keep to while it can.
-const HeapCeiling = 1000 << 20
+const HeapCeiling = 1500 << 20
 
 // Config describes one box. Its shard and its keeper follow from its key.
 type Config struct {

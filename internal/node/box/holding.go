@@ -16,9 +16,12 @@ func (o *opening) newHolder(life context.Context) *holder.Holder {
 	return holder.New(life, holder.Config{
 		Network: o.network.Network, Scope: o.scope, Shard: o.shard, Keeper: o.keeper, Identity: o.cfg.Identity, RetentionMs: o.cfg.Genesis.RetentionMs,
 		Store: o.workStore(), Log: workLog{o}, Ledger: o.ledger,
-		Processors: o.processors, ScratchDir: o.cfg.Dir, Metrics: o.metrics.work, Logger: o.log,
+		Processors: o.processors, ScratchDir: o.cfg.Dir, IsShortOfRoom: o.nearsReserve, Metrics: o.metrics.work, Logger: o.log,
 	})
 }
+
+// nearsReserve keeps a scratch file, which only saves time, from taking the room for which ballots would be refused.
+func (o *opening) nearsReserve() bool { return o.checkFree(partOfReserve(1.5)) != nil }
 
 // StoreWork is reached only by the shard's boxes: see [limits.of].
 func (s service) StoreWork(ctx context.Context, request *api.StoreWorkRequest) (*api.StoreWorkResponse, error) {

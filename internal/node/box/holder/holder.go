@@ -57,10 +57,11 @@ type Config struct {
 	Ledger        *ledgerclient.Client
 	// Processors are shared with the box's ballots.
 	Processors *sched.Scheduler
-	// ScratchDir may get a file with no name.
-	ScratchDir string
-	Metrics    *Metrics
-	Logger     *slog.Logger
+	// ScratchDir may get a file with no name, unless the disk is short of room.
+	ScratchDir    string
+	IsShortOfRoom func() bool
+	Metrics       *Metrics
+	Logger        *slog.Logger
 }
 
 // A Holder is safe for concurrent use.
@@ -79,7 +80,7 @@ type Holder struct {
 // New returns a holder that knows of no poll, and awaits [Holder.Run]. Its calls to the replicas end with life.
 func New(life context.Context, cfg Config) *Holder {
 	h := &Holder{cfg: cfg, polls: newPolls(cfg.Store, cfg.Log), sources: newSources(life, cfg), liars: newLiars(), doubtLog: make(chan struct{}, 1)}
-	h.verifier = verify.New(cfg.Network, cfg.Processors, h.sources.blobs.read, cfg.ScratchDir).WithDealings(h.sources.dealing)
+	h.verifier = verify.New(cfg.Network, cfg.Processors, h.sources.blobs.read, cfg.ScratchDir).WithDealings(h.sources.dealing).Sparing(cfg.IsShortOfRoom)
 	return h
 }
 

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -133,6 +135,37 @@ func TestACloseIsPreparedOnlyInEdition5(t *testing.T) {
 		time.Sleep(2 * prepareEvery)
 		r.replicas.blobs.Clear()
 		old.close().want(held, old.shareBy(1))
+	})
+}
+
+func TestPollsThatCloseUnpreparedDoNotAllReadTheirDealingsAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, bfv.Standard, 10)
+		first := r.draw(1).makeKey()
+		var reading atomic.Int64
+		var sums sync.WaitGroup
+		slow := make(chan struct{})
+		r.disk.onRead = func() { reading.Add(1); <-slow }
+		for id := uint64(2); id < 100; id++ {
+			job := r.draw(id).job
+			job.Stage, job.Keyed = api.Stage_STAGE_VOTING, first.job.Keyed
+			for _, dealing := range job.Keyed.Dealings {
+				r.disk.edit(func() {
+					r.disk.kept[nameOf(rowOfDealing(job, dealing))] = r.disk.kept[nameOf(rowOfDealing(first.job, dealing))]
+				})
+			}
+			sums.Go(func() {
+				if err := r.verifier.PrepareClose(t.Context(), job); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		synctest.Wait()
+		if mib := int(reading.Load()) * first.crypto.Params().MaxDealingSize() >> 20; mib == 0 || mib > 128 {
+			t.Errorf("%d MiB of dealings are being read", mib)
+		}
+		close(slow)
+		sums.Wait()
 	})
 }
 

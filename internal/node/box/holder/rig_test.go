@@ -81,7 +81,7 @@ func newRig(t testing.TB, profile bfv.Profile, members int) *rig {
 	ledger.LedgerServiceClient = r.replicas
 	r.start(Config{
 		Network: network, Scope: intake.FirstEra(network.ID), Shard: ownShard, Keeper: 2, Identity: newKey(), Store: r.disk, Log: r.log, Ledger: ledger,
-		RetentionMs: retention.Milliseconds(), Processors: sched.NewSparing(1), ScratchDir: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
+		RetentionMs: retention.Milliseconds(), Processors: sched.NewSparing(1), ScratchDir: t.TempDir(), IsShortOfRoom: func() bool { return false }, Logger: slog.New(slog.DiscardHandler),
 	})
 	return r
 }
@@ -102,6 +102,8 @@ type disk struct {
 	taken  []*api.Row
 	unfit  error
 	hangUp chan struct{}
+	// onRead, if set, is called before each read.
+	onRead func()
 }
 
 type stored struct {
@@ -142,6 +144,9 @@ func (d *disk) Keep(_ context.Context, pieces []store.Piece, expiresMs int64) (e
 }
 
 func (d *disk) Read(row *api.Row) (data []byte, err error) {
+	if d.onRead != nil {
+		d.onRead()
+	}
 	if d.edit(func() { data = d.kept[nameOf(row)].data }); data == nil {
 		return nil, store.ErrLacking
 	}
