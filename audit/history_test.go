@@ -28,6 +28,8 @@ type history struct {
 	// top has the files that no leaf is in, and ballots has those by digest.
 	top     fstest.MapFS
 	ballots map[string][]byte
+	// size is the least that the forged log has. Two checkpoints of one size show a fork by themselves.
+	size int64
 }
 
 type entry struct {
@@ -36,7 +38,7 @@ type entry struct {
 }
 
 func (p *rowPoll) history() *history {
-	h := &history{rowPoll: p, top: fstest.MapFS{}, ballots: map[string][]byte{}}
+	h := &history{rowPoll: p, top: fstest.MapFS{}, ballots: map[string][]byte{}, size: 256}
 	archive, network, entries := openZip(p.archive), must(evidence.NewNetwork(p.site.Genesis)), map[uint64]*entry{}
 	fs.WalkDir(archive, ".", func(name string, file fs.DirEntry, _ error) error {
 		if file.IsDir() {
@@ -192,6 +194,9 @@ func (h *history) sign() fstest.MapFS {
 			bundled.Rows, bundled.Root = uint32(len(e.rows)), intake.NewRowTree(e.rows).Root()
 		}
 		log.Append(must(proto.Marshal(e.Event)))
+	}
+	for log.Head().N < h.size {
+		log.Append(nil)
 	}
 	var keys []ed25519.PrivateKey
 	for _, replica := range h.site.Replicas {

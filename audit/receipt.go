@@ -39,15 +39,23 @@ func (e *examination) startSearch(receipt *api.Receipt) error {
 	}
 	then, err := e.network.Then(receipt.GetProof().GetCheckpoint(), receipt.GetEras()...)
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrBadReceipt, err)
+		return e.badReceipt(err)
 	}
 	e.search.era = then.Era()
 	shown, err := then.Receipt(receipt)
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrBadReceipt, err)
+		return e.badReceipt(err)
 	}
 	e.search.receipt, e.search.number, e.search.wanted = receipt, shown.Batch.GetNumber(), shown.Row
 	return nil
+}
+
+// badReceipt is nil for one whose own checkpoint shows that the log has forked, which checkLog reports.
+func (e *examination) badReceipt(err error) error {
+	if e.network.Fork() != nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrBadReceipt, err)
 }
 
 // pass takes one batch that is proved to be in the log.

@@ -10,6 +10,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -261,6 +262,12 @@ func (p *rowPoll) testReceipts(t *testing.T, d *docket) {
 	h.swap(4, 0, p.first(organising.Voter{Serial: 4, Group: 1}, 2))
 	if report := search(h.sign(), 4); !finds(report, audit.ReceiptNotCounted, "another ballot for voter number 4; "+blame) {
 		t.Errorf("in a history with another row: %v", report.Findings)
+	}
+	h = p.history()
+	h.size = must(strconv.ParseInt(strings.Split(p.receipts[7].Proof.Checkpoint, "\n")[1], 10, 64))
+	h.entries = slices.DeleteFunc(h.entries, func(e *entry) bool { return e.rows != nil }) // so that it is surely no longer
+	if report := must(audit.Archive(t.Context(), p.site.Genesis, h.sign(), audit.Options{Receipt: p.receipts[7]})); !finds(report, audit.Forked, "signed by replica") {
+		t.Errorf("in another history of the receipt's size: %v", report.Findings)
 	}
 	files := p.history().sign()
 	delete(files, path.Dir(fileOf(files, "4-0.ballot"))+"/rows.json")

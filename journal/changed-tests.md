@@ -939,6 +939,7 @@ None of these changes has had a second reader.
 - The rules' harness relays a dealing or a share as `Work` in edition 5, hides that leaf, and makes the leader's empty calls. No scenario's text has changed. One refusal in `keygen.txt` is held only to its reason there, since a piece's verdict has no words; editions 1, 2 and now 4 hold the words.
 - `TestOneEntrySealsAtMostTwoThousandPolls` deals by `Work`. The invariants count `ElectorateSet` as no milestone. `authority`'s test of lasting work attests the write's id, and refuses a word on the bare hash.
 - The audit's standing poll replaces voter 0's pass after their changes, since edition 5 refuses them otherwise. The old order is now forged, and must pass in edition 4 and fail in 5.
+- The audit's forged logs are padded to 256 leaves, so that none has a real checkpoint's size by chance. That case [has its own test](bugs/fork-called-a-bad-receipt.md).
 - The audit's poll with a false sum has 60 s to decrypt and not 12, and the boxes start again first, since its shares need them.
 - `TestALiveAudit/ballots_lost` is **weaker in edition 5**. With every box wiped the export lacks dealings and proofs too, and the result must be `Unavailable`, with the right counts in the log. Edition 4 is held as before.
 - The simulation's stand-ins are pinned to edition 4.
