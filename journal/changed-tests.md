@@ -956,3 +956,10 @@ None of these changes has had a second reader.
 
 - The lab's report notes a box that runs apart as over its memory at 2 GiB, and no longer at 1. That follows docs/limits.md, since a box now has the caches that a replica had. A replica with a box inside is still held to 3 GiB.
 - `TestASpillLeavesANearlyFullDiskAlone` says that the disk is short by a function, in place of a reserve of 2⁶² bytes. Its assertion is the same.
+
+## The carrier
+
+None of these changes has had a second reader, and none changes an assertion.
+
+- `TestAReplicaFetchesABlobOverAThinLink` and `TestAReplicaOnAThinLinkRepairsEachBlobFromOnePeer` now use a locked poll, and boxes that run apart. In edition 5 the replicas keep no other poll's dealings.
+- `TestBugAnEndedLinkChangesAVoteInEdition4` and `TestBugRestartsLoseTheWarningOfTheCapInEdition4` hold their network in edition 4, with a shard whose boxes are off. It would otherwise go on to edition 5 before the poll is requested.

@@ -15,6 +15,6 @@ The `Refused` leaf has the turn, so it proves the refusal of a change too. Gatew
 | Have gateways refuse such a change, with no edition | A poll's own gateway, or one of 3.1, would still carry it, and no audit could tell |
 | Apply the rule to polls that are open when edition 5 begins | An audit would have to know which rows came after that moment, and a gateway could hide the leaf that shows it |
 
-**What is left.** Edition 5 is not yet on. The JavaScript module of 3.1 does not read a refused row's turn, so a lying gateway can tell it that the pass's first ballot was revoked, though that was counted.
+**What is left.** Polls that were requested before edition 5 began. The JavaScript module of 3.1 does not read a refused row's turn, so a lying gateway can tell it that the pass's first ballot was revoked, though that was counted.
 
 **Tests.** `TestAnEndedLinkChangesNoVote`, and a forged history in `TestVersion3`. `TestBugAnEndedLinkChangesAVoteInEdition4` is expected to fail.

@@ -24,6 +24,21 @@ func inEdition(t *testing.T, edition uint32, test func(*testing.T, *bubble.Netwo
 	bubble.Run(t, bubble.Config{Replicas: 3, Gateways: 2, Genesis: func(g *genesis.Genesis) { g.Edition = edition }}, test)
 }
 
+// heldInEditionFour runs a network that cannot go on to edition 5, since the boxes of its second shard are off. Its first poll is in the first.
+func heldInEditionFour(t *testing.T, test func(*testing.T, *bubble.Network)) {
+	config := bubble.Config{Replicas: 3, Gateways: 2, Shards: 2, Stopped: true, Genesis: func(g *genesis.Genesis) { g.Edition = genesis.ServiceEdition }}
+	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
+		running := slices.Concat(n.Replicas, n.Boxes[:3], n.Gateways, n.Operators)
+		for _, node := range running {
+			node.Start()
+		}
+		for _, node := range running {
+			node.AwaitReady()
+		}
+		test(t, n)
+	})
+}
+
 func check(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
@@ -53,7 +68,7 @@ func TestBugAnEndedLinkChangesAVoteInEdition4(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
-	inEdition(t, genesis.ServiceEdition, endedLinkChangesNoVote)
+	heldInEditionFour(t, endedLinkChangesNoVote)
 }
 
 // Three vote for and two against. One of the three is removed and another gets a new link, and both try to change sides.
@@ -127,11 +142,11 @@ func TestBugRestartsLoseTheWarningOfTheCapInEdition4(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
-	inEdition(t, genesis.ServiceEdition, func(t *testing.T, n *bubble.Network) { warnsOfTheCap(t, n, restartGateways) })
+	heldInEditionFour(t, func(t *testing.T, n *bubble.Network) { warnsOfTheCap(t, n, restartGateways) })
 }
 
 func TestAVoterWhoIsCountedWithALowerWeightLeavesNoWarning(t *testing.T) {
-	inEdition(t, genesis.ServiceEdition, func(t *testing.T, n *bubble.Network) {
+	heldInEditionFour(t, func(t *testing.T, n *bubble.Network) {
 		p := n.Request(n.Spec(10 * time.Second))
 		_, err := p.Vote(0, voting.Answer{0})
 		check(t, err)

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/lab/memnet"
@@ -23,9 +24,19 @@ func withLargeDealings(replicas int) bubble.Config {
 	return bubble.Config{Replicas: replicas, Operators: 15, Genesis: func(g *genesis.Genesis) { g.Profile = "standard" }}
 }
 
-// newDealing returns one of a new poll's.
-func newDealing(n *bubble.Network) (hash []byte, size int) {
-	hash = n.AwaitStage(n.Request(n.Spec(time.Hour)).ID, api.Stage_STAGE_VOTING).Keyed.Dealings[0].Hash
+// withBoxesApart leaves only the replicas' own blobs on the links between them.
+func withBoxesApart(config bubble.Config) bubble.Config {
+	config.Shards = 1
+	return config
+}
+
+// newDealing returns one of a new poll's. The replicas keep it only if the poll is locked.
+func newDealing(n *bubble.Network, locked bool) (hash []byte, size int) {
+	spec := n.Spec(time.Hour)
+	if locked {
+		spec.LockKey = must(bfv.GenerateOperatorSecret(bfv.Standard, n.Genesis.ID())).PublicFor(bfv.V3).Bytes()
+	}
+	hash = n.AwaitStage(n.Request(spec).ID, api.Stage_STAGE_VOTING).Keyed.Dealings[0].Hash
 	return hash, len(must(n.Client.Blob(n.Context(), hash)))
 }
 
@@ -42,7 +53,7 @@ func thinLink(n *bubble.Network, node *bubble.Node, size int, takes time.Duratio
 
 func relayDealing(t *testing.T, replicas int, takes time.Duration) {
 	bubble.Run(t, withLargeDealings(replicas), func(t *testing.T, n *bubble.Network) {
-		hash, size := newDealing(n)
+		hash, size := newDealing(n, false)
 		thinLink(n, n.Gateways[0], size, takes)
 		if _, err := n.NewClient().Blob(n.Context(), hash); err != nil {
 			t.Error(err)
@@ -73,7 +84,7 @@ func missDealings(t *testing.T, n *bubble.Network, each time.Duration) (thin *bu
 	thin = n.Replicas[2]
 	thin.Cut()
 	time.Sleep(5 * time.Second)
-	first, size := newDealing(n)
+	first, size := newDealing(n, true)
 	time.Sleep(20 * time.Second)
 	thin.Heal()
 	time.Sleep(500 * time.Millisecond) // what was pushed into the cut arrives, and repair has not begun
@@ -83,7 +94,7 @@ func missDealings(t *testing.T, n *bubble.Network, each time.Duration) (thin *bu
 
 func TestAReplicaFetchesABlobOverAThinLink(t *testing.T) {
 	t.Parallel()
-	bubble.Run(t, withLargeDealings(3), func(t *testing.T, n *bubble.Network) {
+	bubble.Run(t, withBoxesApart(withLargeDealings(3)), func(t *testing.T, n *bubble.Network) {
 		thin, hash := missDealings(t, n, 12*time.Second)
 		n.Await(func(context.Context) error { // until it has read the log
 			began := time.Now()
@@ -98,7 +109,7 @@ func TestAReplicaFetchesABlobOverAThinLink(t *testing.T) {
 
 func TestAReplicaOnAThinLinkRepairsEachBlobFromOnePeer(t *testing.T) {
 	t.Parallel()
-	bubble.Run(t, withLargeDealings(3), func(t *testing.T, n *bubble.Network) {
+	bubble.Run(t, withBoxesApart(withLargeDealings(3)), func(t *testing.T, n *bubble.Network) {
 		thin, hash := missDealings(t, n, 3*time.Second)
 		time.Sleep(45 * time.Second)
 		_, got := thin.Host.Carried()
@@ -137,7 +148,7 @@ func TestAGatewayWhoseBeatsAreAnsweredLateKeepsThem(t *testing.T) {
 // dealOverThinLinks has each replica need some time to send a dealing to another. Only one member deals.
 func dealOverThinLinks(t *testing.T, takes time.Duration) {
 	bubble.Run(t, withLargeDealings(2), func(t *testing.T, n *bubble.Network) {
-		_, size := newDealing(n)
+		_, size := newDealing(n, false)
 		time.Sleep(5 * time.Second)
 		for _, node := range n.Operators[1:] {
 			node.Kill()

@@ -181,6 +181,9 @@ func TestBoxesThatAreAllBusyAreSentOneCopyMoreAndNoOthersPolls(t *testing.T) {
 		if _, stores := r.sent(); len(stores[2]) != slowPieces+1 || len(stores[3]) != 1 || r.checks != slowPieces+1 {
 			t.Errorf("it checked %d pieces, and sent the other boxes %d and %d stores", r.checks, len(stores[2]), len(stores[3]))
 		}
+		if waiting := r.waiting.Load(); waiting != int64(len(verdicts)) {
+			t.Errorf("only %d pieces make the box behind, so the others' members could be blamed", waiting)
+		}
 		r.wantTaken(verdicts...)
 	})
 }

@@ -203,7 +203,6 @@ func TestSharesOutliveAnOutageOfTheLedgerThatIsLongerThanTheirWords(t *testing.T
 	})
 }
 
-// Words for no piece still get through, and must not be taken to show that the shard served.
 func TestNobodyIsNamedWhileLinksBetweenBoxesAreTooThinForTheirDealings(t *testing.T) {
 	withNetwork(t, 3, func(t *testing.T, n *network) {
 		size := len(n.deal(n.Request(n.Spec(time.Hour)).Job, n.Operators[0]).Attachment)

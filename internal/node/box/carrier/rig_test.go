@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,6 +39,9 @@ type rig struct {
 	box    func(ctx context.Context, keeper uint32, request *api.StoreWorkRequest) (*api.StoreWorkResponse, error)
 	ledger func(request *api.SubmitWorkRequest, try int) ([]api.Reason, error)
 	keep   func(context.Context) error
+
+	// waiting counts the waits that make the box behind.
+	waiting atomic.Int64
 
 	mu       sync.Mutex
 	jobs     map[uint64]*api.Job
@@ -228,11 +232,15 @@ func (r *rig) Keep(ctx context.Context, pieces []*holder.Piece) (*api.WorkWord, 
 	return wordOf(1, names, &api.WorkWord{TimeMs: time.Now().UnixMilli()}), nil
 }
 
+func (r *rig) Waiting() func() {
+	r.waiting.Add(1)
+	return func() { r.waiting.Add(-1) }
+}
+
 func (r *rig) Proof(_ context.Context, _ uint64, member uint32, _ []byte) ([]byte, error) {
 	return fmt.Append(nil, "stored ", member), nil
 }
 func (r *rig) Trusts([]byte) bool                  { return true }
-func (r *rig) Waiting() func()                     { return func() {} }
 func (r *rig) Now() time.Time                      { return time.Now() }
 func (r *rig) Key(keeper uint32) ed25519.PublicKey { return keyfile.Public(keyOf("box", int(keeper))) }
 
