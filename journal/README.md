@@ -42,6 +42,7 @@ before this repository and is not in it.
 | [checking-work-at-a-box](checking-work-at-a-box.md) | what a box knows of its polls, when it says that it is behind, and what a dealing or a share costs it |
 | [box-store](box-store.md) | how a ballot box keeps ballots, and what a shard costs |
 | [work-in-the-store](work-in-the-store.md) | how a box keeps dealings and shares |
+| [review-of-work-at-the-boxes](review-of-work-at-the-boxes.md) | tries to lose a dealing or a share |
 | [boxes-from-memory](boxes-from-memory.md) | what a box keeps in memory for a ballot, and where the rest of its time goes |
 | [replica-engine](replica-engine.md) | driving raft from a core with no I/O |
 | [recovery-gate](recovery-gate.md) | coming back with an old or empty disk |

@@ -2,6 +2,7 @@
 package turnstile
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -40,13 +41,35 @@ type Claim struct {
 }
 
 type inside struct {
-	operators map[int]string // by member
-	someLeft  chan struct{}
+	stays    map[int]*stay // by member
+	someLeft chan struct{}
+}
+
+// A stay is from one Enter to its Leave.
+type stay struct {
+	operator string
+	doubted  bool
+}
+
+// A Wait is one caller's memory of whom it has waited for. It waits for each member only once, so none can
+// keep it out by coming again and again with work that is never taken. The zero value is ready.
+type Wait struct{ behind map[int]*stay }
+
+// countsOn reports whether this is the first stay of a member that the caller has met.
+func (w *Wait) countsOn(member int, s *stay) bool {
+	if w.behind == nil {
+		w.behind = map[int]*stay{}
+	}
+	w.behind[member] = cmp.Or(w.behind[member], s)
+	return w.behind[member] == s
 }
 
 // Enter returns nil if the claim may go on, and Leave must then be called.
 // Otherwise it returns a channel that is closed when it is worth asking again.
-func (t *Turnstile) Enter(c Claim) <-chan struct{} {
+func (t *Turnstile) Enter(c Claim) <-chan struct{} { return t.EnterAfter(c, new(Wait)) }
+
+// EnterAfter is [Turnstile.Enter] for a caller that gives the same Wait each time that it asks.
+func (t *Turnstile) EnterAfter(c Claim, w *Wait) <-chan struct{} {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	in := t.rounds[c.Round]
@@ -54,22 +77,22 @@ func (t *Turnstile) Enter(c Claim) <-chan struct{} {
 		if t.rounds == nil {
 			t.rounds = map[Round]*inside{}
 		}
-		in = &inside{operators: map[int]string{}, someLeft: make(chan struct{})}
+		in = &inside{stays: map[int]*stay{}, someLeft: make(chan struct{})}
 		t.rounds[c.Round] = in
 	}
 	promising := 0
-	for member, operator := range in.operators {
+	for member, s := range in.stays {
 		if member == c.member {
 			return in.someLeft
 		}
-		if !t.distrusted[operator] && !slices.Contains(c.accepted, member) {
+		if !s.doubted && !t.distrusted[s.operator] && !slices.Contains(c.accepted, member) && w.countsOn(member, s) {
 			promising++
 		}
 	}
 	if promising > 0 && len(c.accepted)+promising >= c.threshold {
 		return in.someLeft
 	}
-	in.operators[c.member] = c.operator
+	in.stays[c.member] = &stay{operator: c.operator}
 	return nil
 }
 
@@ -78,11 +101,25 @@ func (t *Turnstile) Leave(c Claim) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	in := t.rounds[c.Round]
-	close(in.someLeft)
-	in.someLeft = make(chan struct{})
-	if delete(in.operators, c.member); len(in.operators) == 0 {
+	in.wake()
+	if delete(in.stays, c.member); len(in.stays) == 0 {
 		delete(t.rounds, c.Round)
 	}
+}
+
+// Doubt has a claim that is inside keep no other member waiting, since its work may never be taken.
+func (t *Turnstile) Doubt(c Claim) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if in := t.rounds[c.Round]; !in.stays[c.member].doubted {
+		in.stays[c.member].doubted = true
+		in.wake()
+	}
+}
+
+func (in *inside) wake() {
+	close(in.someLeft)
+	in.someLeft = make(chan struct{})
 }
 
 // Crowded reports whether so many jobs have work here that more would slow them all.

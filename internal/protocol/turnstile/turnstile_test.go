@@ -37,3 +37,27 @@ func TestTurnstile(t *testing.T) {
 		t.Error("an empty round was kept")
 	}
 }
+
+func TestNoMemberKeepsAnotherOutForLong(t *testing.T) {
+	var gate Turnstile
+	by := func(member int) Claim {
+		return Claim{Round: Round{Job: 1}, operator: fmt.Sprint(member), member: member, threshold: 2, accepted: []int{3}}
+	}
+	var waiting Wait
+	gate.Enter(by(1))
+	if gate.EnterAfter(by(2), &waiting) == nil || gate.EnterAfter(by(2), &waiting) == nil {
+		t.Fatal("a spare did not wait for a first stay")
+	}
+	gate.Leave(by(1))
+	if gate.Enter(by(1)) != nil || gate.EnterAfter(by(2), &waiting) != nil {
+		t.Fatal("a spare waited for the same member twice")
+	}
+	gate.Leave(by(2))
+
+	wake := gate.Enter(by(4))
+	gate.Doubt(by(1))
+	<-wake
+	if gate.Enter(by(1)) == nil || gate.Enter(by(4)) != nil {
+		t.Fatal("a doubted member must keep out its own copies, and nobody else")
+	}
+}

@@ -24,6 +24,7 @@ type parcel struct {
 	*holder.Piece
 	history
 	progress *Progress
+	turn     turnstile.Claim
 	// discount takes it out of its lane's backlog.
 	discount func()
 	// round is nil unless it is a share that may be combined early.
@@ -58,11 +59,11 @@ func (c *Carrier) Carry(ctx context.Context, request *api.CarryRequest, progress
 	if settled, err := c.awaitRoom(ctx, l, piece, progress); settled {
 		return err
 	}
-	leave, err := c.awaitTurn(ctx, piece, progress)
-	if leave == nil {
+	turn, err := c.awaitTurn(ctx, piece, progress)
+	if turn == nil {
 		return err
 	}
-	defer leave()
+	defer c.turnstile.Leave(*turn)
 	discount := l.backlog.enter()
 	defer discount()
 
@@ -71,7 +72,7 @@ func (c *Carrier) Carry(ctx context.Context, request *api.CarryRequest, progress
 		return err
 	}
 	progress.reach(api.CarryResponse_STEP_CHECKED)
-	p := parcel{Piece: piece, history: history{alone: piece.Named.Lasting}, progress: progress, discount: discount, checking: time.Since(began)}
+	p := parcel{Piece: piece, history: history{alone: piece.Named.Lasting}, progress: progress, turn: *turn, discount: discount, checking: time.Since(began)}
 	if l == c.dealings {
 		return c.deliver(ctx, l, p)
 	}
@@ -95,12 +96,12 @@ func (c *Carrier) awaitRoom(ctx context.Context, l *lane, piece *holder.Piece, p
 	return awaitLog(ctx, c.cfg.Holder, piece, eased, new(struct{}))
 }
 
-// awaitTurn lets through only as much as the poll needs. It returns no function if the log has settled the piece.
-func (c *Carrier) awaitTurn(ctx context.Context, piece *holder.Piece, progress *Progress) (leave func(), err error) {
+// awaitTurn lets through only as much as the poll needs. It returns no claim if the log has settled the piece.
+func (c *Carrier) awaitTurn(ctx context.Context, piece *holder.Piece, progress *Progress) (*turnstile.Claim, error) {
 	if !c.cfg.Holder.Trusts(piece.Signer) {
 		c.turnstile.Distrust(string(piece.Signer))
 	}
-	for {
+	for wait := new(turnstile.Wait); ; {
 		job, changed := c.cfg.Holder.Poll(piece.Named.Job)
 		if taken, err := c.cfg.Holder.Judge(piece); taken || err != nil {
 			return nil, err
@@ -108,9 +109,9 @@ func (c *Carrier) awaitTurn(ctx context.Context, piece *holder.Piece, progress *
 			return nil, errGaveUp
 		}
 		claim := turnstile.ClaimOf(job, piece.Signer, piece.Write)
-		someLeft := c.turnstile.Enter(claim)
+		someLeft := c.turnstile.EnterAfter(claim, wait)
 		if someLeft == nil {
-			return func() { c.turnstile.Leave(claim) }, nil
+			return &claim, nil
 		}
 		progress.reach(api.CarryResponse_STEP_SPARE)
 		select {
@@ -134,6 +135,10 @@ func (c *Carrier) deliver(ctx context.Context, l *lane, p parcel) error {
 		next := p.after(landed, time.Since(began))
 		if landed.suspect {
 			p.discount() // or a few members could make the lane seem slow
+		}
+		// A sound proof does not show that the ledger will take a piece.
+		if landed.verdict != api.Reason_REASON_UNSPECIFIED || (landed.err != nil && p.alone) {
+			c.turnstile.Doubt(p.turn)
 		}
 		if landed.err != nil {
 			sleep.Wake(p.progress.stuck)

@@ -104,7 +104,7 @@ func (n *network) deal(job *api.Job, operator *bubble.Node) boxclient.Delivery {
 		keys = append(keys, must(bfv.ParseOperatorKeyFor(bfv.V3, bfv.Toy, blob)))
 	}
 	crypto := must(records.Network{ID: n.Genesis.ID(), Profile: bfv.Toy}.Job(job))
-	dealing := must(crypto.Deal(job.MemberNumber(identity.Public().(ed25519.PublicKey)), keys))
+	dealing := must(crypto.Deal(job.MemberNumber(identity.Public().(ed25519.PublicKey)), must(records.SeatKeys(bfv.Toy, job.Spec(), keys))))
 	hash := sha256.Sum256(dealing)
 	write := &api.Write{Action: &api.Write_Deal{Deal: &api.Deal{Job: job.Id, Hash: hash[:]}}}
 	return boxclient.Delivery{Job: job.Id, Write: must(records.SignWrite(identity, n.Genesis.ID(), time.Now().Add(time.Minute), write)), Attachment: dealing}

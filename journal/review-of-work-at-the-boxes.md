@@ -1,0 +1,7 @@
+# Review of dealings and shares at the boxes
+
+A model that wrote none of it tried to lose a dealing or a share, to get a wrong sum, and to have an honest member named.
+
+## Reproduced
+
+- [One member could keep the others' work out, and have them named](bugs/refused-work-holds-the-last-turn.md).
