@@ -876,3 +876,4 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A new genesis file had only the first gateway's eras](new-genesis-lacks-eras.md)
 - [Review of the mends of trust and mail](review-of-trust-and-mail.md)
 - [A newcomer's box never heard of its era](new-box-never-hears-of-its-era.md)
+- [A command that was verified ahead across a handover could part the replicas](foreseen-in-another-era.md)

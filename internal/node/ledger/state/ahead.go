@@ -48,11 +48,25 @@ func (s *State) Foresee(entries []replica.Entry) {
 				decoded, commands = append(decoded, &f.step), append(commands, f.step.Command)
 			}
 		}
+		settings, inOwnEra := s.ownSettings()
+		if !inOwnEra {
+			return
+		}
 		// As in run, one that passes now would pass at its turn, and one that fails is judged again then.
-		for i, refusal := range s.ownChecker.Check(commands, appliedJobs{s.hub, sync.OnceValue(s.Settings)}) {
+		for i, refusal := range s.ownChecker.Check(commands, appliedJobs{s.hub, settings}) {
 			decoded[i].passesInOwnEra = refusal == nil
 		}
 	}()
+}
+
+// ownSettings returns those in force, if they are of the replica's own era. Another era has other boxes, and perhaps more or fewer.
+func (s *State) ownSettings() (_ genesis.Settings, inOwnEra bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.rules == nil || s.rules.Era().Roster().EraID(s.network) != s.ownEra {
+		return genesis.Settings{}, false
+	}
+	return s.rules.Settings(), true
 }
 
 func (f *foresight) note(entries []replica.Entry, done <-chan struct{}) (noted []*foreseen) {
@@ -98,10 +112,10 @@ func (f *foresight) dropThrough(last uint64) {
 // appliedJobs is an [authority.Jobs] that any goroutine may use. It does not tell a job that has ended from one that is yet to come.
 type appliedJobs struct {
 	hub      *watch.Hub
-	settings func() genesis.Settings
+	settings genesis.Settings
 }
 
-func (a appliedJobs) Settings() genesis.Settings { return a.settings() }
+func (a appliedJobs) Settings() genesis.Settings { return a.settings }
 
 func (a appliedJobs) Find(id uint64) (*api.Job, error) {
 	if job := a.hub.Open(id).Job; job != nil {
