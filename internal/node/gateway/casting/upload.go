@@ -2,10 +2,11 @@ package casting
 
 import (
 	"cmp"
-	"context"
 	"io"
 	"net/http"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
@@ -20,9 +21,7 @@ const frontSize = ballot.MaxStubSize / 2
 // Upload returns the body to read in place of that of a request to [rpc.CastPath]. It fails with a refusal as soon
 // as its first bytes show that there is no room. Until it has come or broken off, it keeps its voter awaited.
 func (p *Path) Upload(r *http.Request, from limit.Caller) io.ReadCloser {
-	u := &upload{ReadCloser: r.Body, path: p, request: r, from: from}
-	u.coming, u.end = context.WithCancel(r.Context())
-	return u
+	return &upload{ReadCloser: r.Body, path: p, request: r, from: from}
 }
 
 type upload struct {
@@ -31,9 +30,9 @@ type upload struct {
 	request *http.Request
 	from    limit.Caller
 
-	coming context.Context
-	end    context.CancelFunc
-	front  []byte
+	front []byte
+	slow  *time.Timer
+	ended atomic.Bool
 }
 
 func (u *upload) Read(buffer []byte) (n int, err error) {
@@ -44,7 +43,9 @@ func (u *upload) Read(buffer []byte) (n int, err error) {
 		}
 	}
 	if err != nil {
-		u.end()
+		if u.ended.Store(true); u.slow != nil {
+			u.slow.Stop()
+		}
 	}
 	return n, err
 }
@@ -56,17 +57,20 @@ func (u *upload) admit() error {
 	if err := u.path.desk.admits(who, u.path.env.follower.Known(who.Poll)); err != nil {
 		return err
 	}
-	go u.keepAwaited(who)
-	if who.Turn > 0 { // only its notice may have come so far
-		who.Turn = awaited.AnyChange
-		go u.keepAwaited(who)
-	}
+	// Nearly all are whole long before, and so need no goroutine.
+	u.slow = time.AfterFunc(u.path.env.Alive, func() {
+		if notice := who; who.Turn > 0 { // only that may have come so far
+			notice.Turn = awaited.AnyChange
+			go u.keepAwaited(notice)
+		}
+		u.keepAwaited(who)
+	})
 	return nil
 }
 
 // keepAwaited does not go by the bytes that come. On a full link, one lost packet holds them all back for longer than W.
 func (u *upload) keepAwaited(who awaited.Voter) {
-	for isOwn := false; sleep.For(u.coming, u.path.env.Alive) == nil; {
+	for isOwn := false; !u.ended.Load() && u.request.Context().Err() == nil; sleep.For(u.request.Context(), u.path.env.Alive) {
 		if isOwn = isOwn || u.isFrom(who); isOwn {
 			u.path.desk.heard(who)
 		}
