@@ -963,3 +963,8 @@ None of these changes has had a second reader, and none changes an assertion.
 
 - `TestAReplicaFetchesABlobOverAThinLink` and `TestAReplicaOnAThinLinkRepairsEachBlobFromOnePeer` now use a locked poll, and boxes that run apart. In edition 5 the replicas keep no other poll's dealings.
 - `TestBugAnEndedLinkChangesAVoteInEdition4` and `TestBugRestartsLoseTheWarningOfTheCapInEdition4` hold their network in edition 4, with a shard whose boxes are off. It would otherwise go on to edition 5 before the poll is requested.
+
+## Crowds at gateways
+
+- `TestBugAnOpeningRushLosesOtherPollsVoters` failed only for a lost ballot that was owed a receipt. It now also fails for any lost voter who began over 3 s early, which is what is left of the bug.
+- Three tests of bugs that are mended have new names, and the same assertions: `TestPollsInTheirLastMinuteShutNoOtherOut`, `TestBallotsThatBoxesRefuseKeepNoOtherPollWaiting` and `TestADeadShardsBallotsLeaveASmallGatewayRoom`.

@@ -40,3 +40,12 @@ My first plan was a field of the beat. That leaves a gap between the refusal and
 ## Tens of thousands of polls
 
 Four questions walked over every open or closed poll, at each beat or knock, and each seal moved a sorted list. The core now keeps its polls in B-trees.
+
+A gateway that lagged also listed, in every beat, each poll that had closed within its lag: thousands in a rush, up to 50 times a second, through the log. A beat already says up to when its evidence is whole, and the rules clear no later close. So from edition 4 that time is held back instead.
+Both were found by reading, and their gain in a rush was not measured.
+
+## A gateway that is long dead
+
+One that refuses connections cost nothing already. One whose machine is off cost a new voter 0.85 s to open the poll, and a second more to cast: 2.1 s in all on simulated time, where 0.2 is usual.
+A kernel takes a connection however busy its programs are. So the Go client now tries a second gateway once the first has taken none for a quarter of a second, and `TestALongDeadGatewayAddsNoSecondToReceipts` holds the whole vote to under a second.
+A browser cannot tell, so the page still loses a second. Having other gateways name the dead one would serve it too, but would let a liar choose where voters go.

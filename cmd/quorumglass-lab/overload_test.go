@@ -47,8 +47,8 @@ func TestBugAnOpeningRushLosesOtherPollsVoters(t *testing.T) {
 	report := filepath.Join(t.TempDir(), "small-opening.json")
 	err := command(t.Context(), t, "run", "../../workloads/small-opening.json", "--bin", product(t), "--dir", t.TempDir(), "--report", report)
 	// Only a lost voter shows this bug, and not whatever else may fail a run on a crowded machine.
-	if ballots := readReport(t, report).Ballots; ballots.LostOwed > 0 {
-		t.Errorf("%d voters were lost, of whom %d were owed a receipt: %v", ballots.Lost, ballots.LostOwed, err)
+	if ballots := readReport(t, report).Ballots; ballots.LostOwed > 0 || ballots.EarliestLost > 3 {
+		t.Errorf("%d voters were lost, of whom %d were owed a receipt, and one began %v s early: %v", ballots.Lost, ballots.LostOwed, ballots.EarliestLost, err)
 	}
 }
 

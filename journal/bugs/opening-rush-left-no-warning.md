@@ -45,7 +45,7 @@ The last is [an older bug](waits-at-gateways-and-boxes.md): their backlog held t
 
 ## Still open
 
-The voters are lost, and some were [owed a receipt](../../docs/promises.md#receipts). In `small-opening` that was three of 91 in one run, and one of 69 in [a later one](../outside-check-11.md), where the earliest had begun 25 s before their close. Every result that lost a voter warned.
-Why those few, who had sent a ballot in time, got no ticket was not traced. The lab's own cores were full for 2 to 3 s of both runs.
+At first some were even [owed a receipt](../../docs/promises.md#receipts): three of 91 in one run of `small-opening`, and one of 69 in [a later one](../outside-check-11.md). Each read of their stubs had waited behind the crowd.
+With [one wait for a connection](../crowds-on-real-nodes.md) none was. But a voter who comes while the crowd is still coming, from its address, looks like any of it until after a handshake. Eight such were lost, with warnings.
 
-`TestBugAnOpeningRushLosesOtherPollsVoters` plays it, with `HEAVY=1`. It fails only for an owed ballot, so it may need several runs.
+`TestBugAnOpeningRushLosesOtherPollsVoters` plays it, with `HEAVY=1`.

@@ -27,7 +27,8 @@ import (
 
 const (
 	// copyBytes bounds the polls that are kept for voters, and checkerBytes their keys as ballots are checked with them.
-	copyBytes, checkerBytes = 384 << 20, 128 << 20
+	// A copy with a committee of 11 has 22 KB, so 20,000 fit with some to spare.
+	copyBytes, checkerBytes = 576 << 20, 128 << 20
 	// keyGrowth is about how many times its encoding a key then takes.
 	keyGrowth = 6
 	// searchesPerSecond and mostSearches bound the unknown polls that are asked of the ledger because a
