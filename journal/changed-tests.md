@@ -967,4 +967,5 @@ None of these changes has had a second reader, and none changes an assertion.
 ## Crowds at gateways
 
 - `TestBugAnOpeningRushLosesOtherPollsVoters` failed only for a lost ballot that was owed a receipt. It now also fails for any lost voter who began over 3 s early, which is what is left of the bug.
+- `TestChangesAndMovesRaceFaults` let a replaced pass be told `Revoked` only for a first ballot. Edition 5 refuses its changes too, so that is now allowed. In return no change may be counted that was sent after the pass was known to be replaced, which before held only for first ballots.
 - Three tests of bugs that are mended have new names, and the same assertions: `TestPollsInTheirLastMinuteShutNoOtherOut`, `TestBallotsThatBoxesRefuseKeepNoOtherPollWaiting` and `TestADeadShardsBallotsLeaveASmallGatewayRoom`.

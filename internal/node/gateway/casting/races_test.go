@@ -48,12 +48,13 @@ type racer struct {
 
 func (v *racer) option(turn int) int { return (int(v.Serial+v.Generation) + turn) % options }
 
-func (v *racer) vote(p *poll, c *client.Client) {
+func (v *racer) vote(p *poll, c *client.Client, replaced *atomic.Bool) {
 	pass, code := organising.New(c).PassFor(p.r.Treasury, p.Job, v.Voter), ballot.NewChangeCode()
 	first := must(p.MakeChangeable(pass, code, []voting.Answer{{v.option(0)}})).Data
 	ctx := voting.WithCastTrace(p.r.Context(), voting.CastTrace{GaveTicket: func(string) { v.ticketed = true }})
 	for data := first; ; {
 		v.sent, v.ticketed = time.Now(), false
+		wasRevoked := v.Generation == 0 && replaced.Load()
 		_, v.err = voting.New(c).Cast(ctx, data)
 		for api.ReasonOf(v.err) == api.Reason_REASON_UNAVAILABLE && ctx.Err() == nil { // no gateway can prove a refusal in an outage
 			_, v.err = voting.New(c).Cast(ctx, data)
@@ -61,6 +62,7 @@ func (v *racer) vote(p *poll, c *client.Client) {
 		if v.err != nil {
 			break
 		}
+		v.knownRevoked = wasRevoked
 		if v.began = append(v.began, v.sent); len(v.began) == 3 {
 			break
 		}
@@ -122,7 +124,7 @@ func (r *rig) playRace(dice *rand.Rand) {
 			change.Generations = append(change.Generations, &api.Generation{Serial: v.Serial, Generation: v.Generation})
 		}
 		must(voting.New(c).Open(r.Context(), p.ID))
-		at(-4*time.Second, 2*time.Second, func() { v.knownRevoked = v.Generation == 0 && replaced.Load(); v.vote(p, c) })
+		at(-4*time.Second, 2*time.Second, func() { v.vote(p, c, &replaced) })
 	}
 	at(-4*time.Second, 0, func() {
 		_, err := organising.New(r.Client).ChangeRoll(r.Context(), r.Treasury, r.Treasury, roll, func(*organising.VoterRoll) (*api.ChangeRoll, error) { return change, nil })
@@ -146,7 +148,7 @@ func (r *rig) playRace(dice *rand.Rand) {
 		switch reason := api.ReasonOf(v.err); {
 		case v.err == nil:
 		case reason == api.Reason_REASON_ALREADY_VOTED && voters[i^1].began != nil:
-		case reason == api.Reason_REASON_REVOKED && v.Generation == 0 && v.began == nil:
+		case reason == api.Reason_REASON_REVOKED && v.Generation == 0:
 		case reason != api.Reason_REASON_TOO_LATE && reason != api.Reason_REASON_NOT_COUNTED:
 			r.t.Errorf("%+v was told %v after %d receipts", v.Voter, v.err, len(v.began))
 		case (v.ticketed || closes.Sub(v.sent) >= early) && !r.mayLose(struck, result.Job):

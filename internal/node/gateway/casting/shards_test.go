@@ -3,6 +3,7 @@ package casting_test
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -59,7 +60,8 @@ func TestBeatsNameACrowdOnceTheEditionHasBegun(t *testing.T) {
 	for _, edition := range []uint32{genesis.ServiceEdition, genesis.FifthEdition} {
 		t.Run(fmt.Sprint("edition ", edition), func(t *testing.T) {
 			narrow := func(_ *bubble.Node, c *gateway.Config) { c.Line = 1 }
-			run(t, bubble.Config{Genesis: inEdition(edition), Gateway: narrow}, func(r *rig) {
+			run(t, bubble.Config{Genesis: inEdition(edition), Gateway: narrow, Stopped: true}, func(r *rig) {
+				r.startWithoutUpgrading()
 				p := r.poll(open, func(spec *api.JobSpec) { spec.MaxVoters = 5000 })
 				p.at(-time.Second)
 				began := time.Now()
@@ -81,6 +83,22 @@ func TestBeatsNameACrowdOnceTheEditionHasBegun(t *testing.T) {
 			})
 		})
 	}
+}
+
+// startWithoutUpgrading leaves one replica down, for which a later edition waits. Until then it waits for the gateways.
+func (r *rig) startWithoutUpgrading() {
+	start := func(nodes []*bubble.Node) {
+		for _, node := range nodes {
+			node.Start()
+		}
+		for _, node := range nodes {
+			node.AwaitReady()
+		}
+	}
+	start(r.Replicas)
+	r.Replicas[2].Kill()
+	time.Sleep(2 * intake.W)
+	start(slices.Concat(r.Gateways, r.Operators))
 }
 
 func (r *rig) lastCrowd() (last *api.Crowded) {
