@@ -61,7 +61,7 @@ In the rush above it was 19 ms and 500 KB for each, since waiting voters keep as
 
 ## The workloads
 
-These need about 30 cores, and have not yet been run. Their `best_rate` of 400 is a guess, so give `--best-rate`.
+These need about 30 cores, and have been run only [at a small scale](crowds-on-real-nodes.md#the-other-runs). Their `best_rate` of 400 is a guess, so give `--best-rate`.
 
 | Workload | What it measures |
 |---|---|
