@@ -951,6 +951,8 @@ None of these changes has had a second reader.
 
 - `TestBugPollsSealedTogetherAllMissIfProcessorsFallShort` passed once spares stood down. Its case is now `TestSparesLeaveProcessorsThatFallShortToTheSharesThatAreNeeded`, which allows no poll to miss where it allowed two in three. The bug's test has four fifths of those processors, and still fails.
 - Two tests of `ledgerclient` call `DeliverBy` and `Submit`, which are the halves of the deleted `WriteBy`. They assert the same.
+- `TestClient/observer`'s gateway with false proofs also falsifies `AwaitShares`. In edition 5 the observer got true proofs that way, and so a true result. It must still end in `ErrFalseAnswer`.
+- `TestAWatchThatResumesAtAGatewayIsToldOfThePollsThatALossFailed` waits until the gateway has entered the new era, which ends any watch by design. Its bare stream raced with that. The assertion is the same.
 
 ## Work at a box
 

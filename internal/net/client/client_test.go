@@ -402,6 +402,9 @@ func (w *world) testObserver(t *testing.T) {
 	var waiting sync.WaitGroup
 	for name, lie := range liesAboutResults {
 		liar, _ := w.liar(t, lie)
+		if name == "blobs" { // an observer has a second way to the proofs
+			liar, _ = w.liar(t, lie, alters("AwaitShares", func(r *api.AwaitSharesResponse) { r.Proofs[0][0] ^= 1 }))
+		}
 		observer := observing.New(w.via(liar, w.honest)).NewObserver()
 		defer observer.Close()
 		for _, id := range ids {

@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"context"
 	"crypto/ed25519"
+	"errors"
 	"testing"
 	"time"
 
@@ -54,6 +56,13 @@ func TestAWatchThatResumesAtAGatewayIsToldOfThePollsThatALossFailed(t *testing.T
 		_, reached := catchUp(0)
 		n.ResetTo(old)
 		n.Start()
+		n.Await(func(ctx context.Context) error { // a gateway ends its watches as it enters an era
+			eras, err := gateway.GetEras(ctx, new(api.GetErasRequest))
+			if err == nil && len(eras.Records) == 0 {
+				err = errors.New("the gateway is still in the first era")
+			}
+			return err
+		})
 		if job, _ := catchUp(reached); job.GetFinal().GetFailure() != api.Failure_FAILURE_LEDGER_RESET {
 			t.Errorf("after revision %d it is told of %v", reached, job)
 		}

@@ -38,9 +38,11 @@ type observation struct {
 	total []byte
 	check *evidence.ResultCheck // set once prepared
 
-	ahead     *headStart // set once begun
-	verifying sync.WaitGroup
-	started   map[uint32]*api.Share // by member: the shares that are or were being verified
+	ahead *headStart // set once begun
+	// sharesBegun is set by the first hint of a share that could be checked.
+	sharesBegun bool
+	verifying   sync.WaitGroup
+	started     map[uint32]*api.Share // by member: the shares that are or were being verified
 }
 
 func (o *observation) run(ctx context.Context) (*Result, error) {
@@ -62,8 +64,8 @@ func (o *observation) run(ctx context.Context) (*Result, error) {
 		var err error
 		select {
 		case <-o.waiter.changed:
-			awaitedShares := len(o.started) == 0
-			if err = o.takeHint(ctx); awaitedShares && len(o.started) > 0 {
+			awaitedShares := !o.sharesBegun
+			if err = o.takeHint(ctx); awaitedShares && o.sharesBegun {
 				// The stream is alive, and a recheck would hold up its next hints.
 				// This is done only once, so a liar cannot put the recheck off for long.
 				recheck.Reset(o.quietPeriod())
@@ -242,6 +244,7 @@ func (o *observation) startVerifying(ctx context.Context, withheld []uint32, sha
 	if o.check == nil || len(o.total) == 0 {
 		return
 	}
+	o.sharesBegun = o.sharesBegun || len(shares) > 0
 	if o.ahead != nil && len(shares) < int(o.job.Record.Spec().GetThreshold()) {
 		return // these may be on their way
 	}
