@@ -55,7 +55,7 @@ func fromBoxes[Response any](ctx context.Context, g *gateway, id uint64, boxes i
 	ctx, cancel := hedge.WhileMoving(ctx, boxPatience)
 	defer cancel()
 	job, shard, err := g.path.ShardOf(ctx, id)
-	if err != nil || !hasWorkAtBoxes(job) || shard.Health.Lacks(boxes) {
+	if err != nil || !hasWorkAtBoxes(job) || g.hasOutlived(job) || shard.Health.Lacks(boxes) {
 		return nil
 	}
 	limit.Work(ctx, (boxes-1)*limit.PerRequest)
@@ -68,6 +68,11 @@ func fromBoxes[Response any](ctx context.Context, g *gateway, id uint64, boxes i
 
 func hasWorkAtBoxes(job *api.Job) bool {
 	return job.Edition >= genesis.FifthEdition && job.Keyed != nil
+}
+
+// hasOutlived leaves a poll to the replicas after its retention. A box deletes in its own time.
+func (g *gateway) hasOutlived(job *api.Job) bool {
+	return job.Final != nil && g.ledger.Now().UnixMilli() > job.Final.TimeMs+g.genesis.RetentionMs
 }
 
 // AwaitShares implements ShareService. It passes on one box's word, which its caller checks.
