@@ -45,42 +45,9 @@ Editions 1 to 4 gave the same leaves, refusals and stored state as 3.1's rules, 
   Asking also that its earliest close has passed was rejected: that refusal would not last, and a poll with no ballots can be cancelled at any time too.
 - **Attested dealings and shares are refused,** as `Unavailable`. A shard that has never carried work no longer counts as having served. Simply deleting that allowance would have excused dead members for the time
   before the edition began, so the state keeps that moment.
-- **Work, and served time:** [below](#dealings-and-shares-at-the-boxes).
+- **Work, and served time:** [at the boxes](work-at-the-boxes.md).
 - **The seal's three rules:** [below](#the-seal).
 - **No poll is sold into a shard that is out,** and the charge doubles later with each shard: [below](#requests).
-
-## Dealings and shares at the boxes
-
-Every replica checks and keeps each poll's dealings and shares, about 3.5 MB, so more machines close no more polls. Such *work* is to travel as ballots do. A member sends its *piece* to one box, the
-*carrier*, which stores it at Q boxes and sends the ledger their words. [work.proto](../proto/quorumglass/v1/work.proto) has the calls, which nothing serves yet. The rules and package `authority` take the command.
-
-| Who carries work | Verdict, by reasoning |
-|---|---|
-| The member | Sound, but 20,000 polls would still make 120,000 calls to replicas, and home links would upload Q copies |
-| A gateway | One more copy, and a result would come to depend on gateways |
-| Each box tells the ledger by itself | The rules would hold rows that are pending. Two dealings of one member could each stay short of Q, and a dealing could count before its key part came |
-| **Any box, with one preferred** | **Chosen.** Nothing is pending, and no box has a duty that another must take over |
-
-| Signed | By | The chain `quorumglass/v3/…` absorbs |
-|---|---|---|
-| `work-store` | nobody: it is a digest | the shard, and each piece's `statement` |
-| `work-held` | a box | the network's id, the era, that digest, `time_ms`, and 1 if it is behind or else 0 |
-| `work-kept` | a replica | the network's id, the era, the id of the piece's write |
-| `beat-with-crowds` | a gateway that names a crowded shard | what `beat-with-service` does, with `shards_crowded` after `shards_out` |
-
-A piece's `statement` is the digest that replicas attest today. So a word is of no use in another era, or for another job of the same number, or for another key or total.
-
-These points were settled against the design's invariants and faults. The first three differ from it.
-
-- **The `Worked` leaf comes before the milestones** of its entry, where the design let it follow even `Final`. A box that read `Keyed` first would find dealings that no leaf names, and ask the replicas for blobs that they never had.
-- **A shard served when its oldest word was given,** and not when the entry was applied. A word is good for 10 s and any command may be applied twice, so one replica could otherwise keep a dead shard alive for that long, and have its members named.
-- **The room that a poll books does not change,** though its dealings move. 3.1's audit of the log works out each keeper's part of a charge from that room.
-- **The rules compare a piece's statement, and not `authority`.** Its verdict is for a whole command, so one piece of a poll that had just ended would cost all the others.
-- **The words do not cover a `Publish`.** It comes while they are being gathered, and the ledger checks it against the shares anyway. Nor do they cover authors' signatures. A carrier that spoils one only loses its own command, which it could have dropped.
-- **The leaf says whether a piece is lasting,** so the replicas' index from hash to poll follows from the log alone. A hash's reference is to be skipped at the retention only if the index names that very poll, since anybody can attach the same bytes elsewhere.
-- **Boxes fetch pieces by `Fetch`.** A piece has a row with a voter number from 2³¹ up, so levelness, repair and handovers need no second call.
-- **The new calls are in new services,** since one more method of an old service must be given to every stand-in for it.
-- **Gaps in service are kept, and not each command.** The time of service is stored again only when it has moved by half a second, since work comes every 10 ms.
 
 ## The seal
 
