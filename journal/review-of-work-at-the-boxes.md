@@ -5,3 +5,4 @@ A model that wrote none of it tried to lose a dealing or a share, to get a wrong
 ## Reproduced
 
 - [One member could keep the others' work out, and have them named](bugs/refused-work-holds-the-last-turn.md).
+- [A box that was handed over during an upload crashed](bugs/leaver-dies-of-a-late-upload.md).

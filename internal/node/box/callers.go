@@ -122,11 +122,11 @@ func (b *Box) serve(w http.ResponseWriter, r *http.Request, kept *connections) {
 	if who.role == stranger && who.key != nil && path == apiconnect.WorkServiceReadWorkProcedure {
 		b.awaitDraw(r, who.key)
 	}
-	allowance, err := answer(b, func(o *opening) (*limit.Allowance, error) {
+	allowance, err := answerEvenIfLeft(b, func(o *opening) (*limit.Allowance, error) {
 		if o.hasLeft() && path != apiconnect.BoxServiceFetchProcedure {
 			return nil, errLeft
 		}
-		if who.role == stranger && who.key != nil {
+		if who.role == stranger && who.key != nil && !o.hasLeft() {
 			who.role = o.roleInPolls(who.key, path)
 		}
 		return b.limits.of(who.role, path)

@@ -37,7 +37,7 @@ func (b *Box) collectors() []prometheus.Collector {
 	// Each of these is zero while the folder is closed.
 	read := func(figure func(*opening) int64) func() float64 {
 		return func() float64 {
-			value, _ := answer(b, func(o *opening) (int64, error) { return figure(o), nil })
+			value, _ := answerEvenIfLeft(b, func(o *opening) (int64, error) { return figure(o), nil })
 			return float64(value)
 		}
 	}
