@@ -971,3 +971,12 @@ None of these changes has had a second reader, and none changes an assertion.
 - `TestBugAnOpeningRushLosesOtherPollsVoters` failed only for a lost ballot that was owed a receipt. It now also fails for any lost voter who began over 3 s early, which is what is left of the bug.
 - `TestChangesAndMovesRaceFaults` let a replaced pass be told `Revoked` only for a first ballot. Edition 5 refuses its changes too, so that is now allowed. In return no change may be counted that was sent after the pass was known to be replaced, which before held only for first ballots.
 - Three tests of bugs that are mended have new names, and the same assertions: `TestPollsInTheirLastMinuteShutNoOtherOut`, `TestBallotsThatBoxesRefuseKeepNoOtherPollWaiting` and `TestADeadShardsBallotsLeaveASmallGatewayRoom`.
+
+## The trials in edition 5
+
+None of these changes has had a second reader.
+
+- The dishonest replica's act `key` asked honest replicas to attest dealings and shares. It now asks honest boxes to sign for them, and commits `Work`, so a forgery is refused as `BadCertificate` and not as `BadSignature`.
+  Each forgery is still made. New are the same with overheard words, under the true statement, and attested by k. Its control takes Q boxes in place of k replicas. The attested path of edition 4 is now left to the ledger's own tests.
+- A liar's mask shows its lies a member's calls to the box inside it, as it did those to the replica. No assertion changed, and each control still gets through.
+- In the raid `junk`, a store of nothing but ones is refused as `Ineligible`, and not `NotAllowed`: its voter number is that of a dealing or a share. The case "no such poll" still meets the check of the gateway.

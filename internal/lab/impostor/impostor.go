@@ -58,6 +58,13 @@ func (s Signer) Held(keeper uint32, bundle *api.Bundle, at time.Time) *api.Held 
 	return &api.Held{Keeper: keeper, TimeMs: at.UnixMilli(), Signature: ed25519.Sign(s.Secret, s.scope.Held(storeOf(bundle), at.UnixMilli()))}
 }
 
+// WorkHeld says that a keeper's box has checked and synced a dealing or a share.
+func (s Signer) WorkHeld(keeper uint32, piece *api.Work_Piece, at time.Time) *api.WorkWord {
+	word := &api.WorkWord{Keeper: keeper, TimeMs: at.UnixMilli()}
+	word.Signature = ed25519.Sign(s.Secret, s.scope.WorkHeld(intake.WorkStoreOf(0, []*api.Work_Piece{piece}), word))
+	return word
+}
+
 // Bundle returns a copy of some rows with these words of boxes, as a gateway's.
 func (s Signer) Bundle(gateway []byte, rows *api.Bundle, helds ...*api.Held) *api.Bundle {
 	bundle := proto.CloneOf(rows)

@@ -58,29 +58,23 @@ func (h *hoard) keep(ctx context.Context, submit *api.SubmitRequest) error {
 	}
 }
 
-// take returns an honest member's write, which the honest replicas have attested.
-func (t *town) take(ctx context.Context, h *hoard, what string) (*rulespb.Write, []byte, error) {
-	var submit *api.SubmitRequest
+// take returns an honest member's write, and its attachment.
+func (h *hoard) take(what string) (*rulespb.Write, []byte, error) {
 	select {
-	case submit = <-h.first:
+	case submit := <-h.first:
+		return opened(submit.Write), submit.Attachment, nil
 	case <-time.After(patience):
 		return nil, nil, fmt.Errorf("no member sent %s", what)
 	}
-	w := opened(submit.Write)
-	var err error
-	w.Attestations, err = t.askHonest(ctx, w.Signed, submit.Attachment)
-	if err == nil && len(w.Attestations) < len(t.honest()) {
-		err = fmt.Errorf("only %d honest replicas attest %s that is true", len(w.Attestations), what)
-	}
-	return w, submit.Attachment, err
 }
 
-// withLiars adds the liars' attestations of a write, as it now stands, to those that it has.
-func (t *town) withLiars(w *rulespb.Write, job *api.Job) ([]byte, error) {
-	honest := w.Attestations
-	err := t.attest(w, job, t.Liars)
-	w.Attestations = append(w.Attestations, honest...)
-	return encode(command(w)), err
+// trueWords returns those of all the honest boxes, for work that is true.
+func (t *town) trueWords(ctx context.Context, w *rulespb.Write, attachment []byte) ([]*api.WorkWord, error) {
+	words, verdicts, err := t.askBoxes(ctx, w, attachment)
+	if err == nil && len(words) < len(t.honest()) {
+		err = fmt.Errorf("only %d honest boxes sign for work that is true; their verdicts are %v", len(words), verdicts)
+	}
+	return words, err
 }
 
 // forgeKey attacks each kind of work of one poll, which must then give the right result.
@@ -158,7 +152,7 @@ func (t *town) ownDealing(ctx context.Context, job *api.Job, member int, key ed2
 
 func (t *town) forgeDealings(ctx context.Context, id uint64, dealings *hoard) error {
 	defer close(dealings.released)
-	honest, dealing, err := t.take(ctx, dealings, "a dealing")
+	honest, dealing, err := dealings.take("a dealing")
 	if err != nil {
 		return err
 	}
@@ -166,11 +160,12 @@ func (t *town) forgeDealings(ctx context.Context, id uint64, dealings *hoard) er
 	if err != nil {
 		return err
 	}
-	own, ownDealing, err := t.ownDealing(ctx, job, job.MemberNumber(honest.Signer), t.replicaKeys[0])
-	if err != nil {
+	own, ownDealing, err1 := t.ownDealing(ctx, job, job.MemberNumber(honest.Signer), t.replicaKeys[0])
+	words, err2 := t.trueWords(ctx, honest, dealing)
+	if err := errors.Join(err1, err2); err != nil {
 		return err
 	}
-	if err := t.expectUnattested(ctx, "A: a dealing of the liar's, in a member's name", own, ownDealing, job); err != nil {
+	if err := t.expectUnsigned(ctx, "A: a dealing of the liar's, in a member's name", badSignature, own, ownDealing, job, words); err != nil {
 		return err
 	}
 	params, err := records.Params(t.long.Crypto().Job.Params().Profile, job.Spec())
@@ -178,30 +173,30 @@ func (t *town) forgeDealings(ctx context.Context, id uint64, dealings *hoard) er
 	if err := errors.Join(err, splitErr); err != nil {
 		return err
 	}
-	attested := honest.Attestations
-	honest.KeyPart, honest.SlicesHash = own.KeyPart, hashOf(records.SliceHashes(parts.Slices))
-	swappedPart, err1 := t.withLiars(honest, job)
-	honest.KeyPart, honest.SlicesHash, honest.Attestations = parts.KeyPart, own.SlicesHash, attested
-	swappedSlices, err2 := t.withLiars(honest, job)
-	t.expectRefused(ctx, "a true dealing with the liar's key part", badSignature, swappedPart)
-	t.expectRefused(ctx, "a true dealing with the liar's slices", badSignature, swappedSlices)
-	return errors.Join(err1, err2)
+	honest.KeyPart, honest.SlicesHash = parts.KeyPart, hashOf(records.SliceHashes(parts.Slices))
+	truePiece := t.pieceOf(honest, job)
+	if err := t.swapParts(ctx, "key part", job, honest, dealing, truePiece, own.KeyPart, truePiece.SlicesHash); err != nil {
+		return err
+	}
+	return t.swapParts(ctx, "slices", job, honest, dealing, truePiece, truePiece.KeyPart, own.SlicesHash)
 }
 
-// expectUnattested asks the honest replicas to attest a forgery, and then commits it with whatever it has.
-func (t *town) expectUnattested(ctx context.Context, what string, w *rulespb.Write, blob []byte, job *api.Job) error {
-	given, err := t.askHonest(ctx, w.Signed, blob)
-	if err != nil {
+// swapParts commits a true dealing with other parts: under a statement that fits them, under the true one, and as replicas attested it before edition 5.
+func (t *town) swapParts(ctx context.Context, what string, job *api.Job, honest *rulespb.Write, dealing []byte, truePiece *api.Work_Piece, keyPart, slicesHash []byte) error {
+	words, err := t.trueWords(ctx, honest, dealing) // they are good for only so long
+	swapped := proto.CloneOf(honest)
+	swapped.KeyPart, swapped.SlicesHash = keyPart, slicesHash
+	if err := errors.Join(err, t.attest(swapped, job, t.Genesis.Attesters())); err != nil {
 		return err
 	}
-	w.Attestations = append(w.Attestations, given...)
-	forgery, err := t.withLiars(w, job)
-	if err != nil {
-		return err
-	}
-	t.expectRefused(ctx, what, badSignature, forgery)
-	t.Expect(len(given) == 0, "  no honest replica attests it", "%d of %d did", len(given), len(t.honest()))
-	return nil
+	restated, hidden := t.pieceOf(swapped, job), proto.CloneOf(truePiece)
+	hidden.KeyPart, hidden.SlicesHash = keyPart, slicesHash
+	// The first two have all their signatures. The third's refusal shows that they have been applied.
+	t.expectRefused(ctx, "a true dealing with the liar's "+what, badCertificate, encode(t.carried(hidden, t.wordsOf(t.liarKeys(), hidden), words)),
+		encode(command(swapped)), encode(t.carried(restated, t.wordsOf(t.liarKeys(), restated), words)))
+	after, err := t.job(ctx, job.Id, api.Stage_STAGE_KEYGEN)
+	t.Expect(len(after.GetDealings()) == 0, "  the same under the true statement, or attested by k", "the poll has %d dealings", len(after.GetDealings()))
+	return err
 }
 
 // forgeTotals offers a thousand votes in place of a poll's total, while its shares are kept back.
@@ -232,10 +227,10 @@ func (t *town) forgeTotals(ctx context.Context, poll *voting.Poll) error {
 	return err
 }
 
-// forgeShare has a member sign another value, with the proof and attestations of its true one.
+// forgeShare has a member sign another value, with the proof and the boxes' words of its true one.
 func (t *town) forgeShare(ctx context.Context, id uint64, shares *hoard) error {
 	defer close(shares.released)
-	honest, proof, err := t.take(ctx, shares, "a share")
+	honest, proof, err := shares.take("a share")
 	if err != nil {
 		return err
 	}
@@ -243,13 +238,16 @@ func (t *town) forgeShare(ctx context.Context, id uint64, shares *hoard) error {
 	if err != nil {
 		return err
 	}
+	words, err := t.trueWords(ctx, honest, proof)
+	if err != nil {
+		return err
+	}
 	honest.Write.GetGiveShare().Value[0] ^= 1
 	swapped := t.signedBy(t.keys[string(honest.Signer)], honest.Write)
-	swapped.Attestations = honest.Attestations
-	return t.expectUnattested(ctx, "a share's value is swapped, with its member's help", swapped, proof, job)
+	return t.expectUnsigned(ctx, "a share's value is swapped, with its member's help", api.Reason_REASON_BAD_PROOF, swapped, proof, job, words)
 }
 
-// dealTheKey is the control of the forged dealings: k replicas can swap a key part.
+// dealTheKey is the control of the forged dealings: Q boxes can swap a key part.
 func (t *town) dealTheKey(ctx context.Context) error {
 	dealings := newHoard(func(w *api.Write) bool { return w.GetDeal() != nil })
 	t.switchboard.herd(devnet.Operator)
@@ -258,7 +256,7 @@ func (t *town) dealTheKey(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	honest, _, err := t.take(ctx, dealings, "a dealing")
+	honest, _, err := dealings.take("a dealing")
 	if err != nil {
 		return err
 	}
@@ -267,10 +265,8 @@ func (t *town) dealTheKey(ctx context.Context) error {
 		return err
 	}
 	honest.KeyPart, honest.SlicesHash = make([]byte, t.long.Crypto().Job.Params().Profile.KeySize()), hashOf(nil)
-	if err := t.attest(honest, job, t.Genesis.Attesters()); err != nil {
-		return err
-	}
-	t.expectTaken(ctx, "a swapped key part, attested by k", command(honest), func() (bool, error) {
+	piece := t.pieceOf(honest, job)
+	t.expectTaken(ctx, "a swapped key part, signed for by Q boxes", t.carried(piece, t.wordsOf(t.quorumKeys(), piece)), func() (bool, error) {
 		job, err := t.job(ctx, id, api.Stage_STAGE_KEYGEN)
 		return len(job.GetDealings()) > 0, err
 	})

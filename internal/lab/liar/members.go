@@ -78,7 +78,7 @@ func (t *town) closedEarly(ctx context.Context, id uint64, signers []ed25519.Pri
 		}
 		digest := crypto.Digest()
 		job.Drawn.JobDigest = digest[:]
-		job.Leaves = log.add(id, &api.Event{Kind: &api.Event_Requested{Requested: job.Requested}},
+		job.Leaves = log.add(id, &api.Event{Kind: &api.Event_Requested{Requested: job.Requested}, JobEdition: job.Edition},
 			&api.Event{Kind: &api.Event_Drawn{Drawn: job.Drawn}}, &api.Event{Kind: &api.Event_Keyed{Keyed: job.Keyed}})
 	}
 	total, err := t.closeOnAnything(job)

@@ -61,12 +61,12 @@ func (l *lies) intercept(next connect.UnaryFunc) connect.UnaryFunc {
 		if lie == nil {
 			return next(ctx, request)
 		}
-		err = (*lie)(ctx, request.Any(), func() (any, error) {
+		err = (*lie)(ctx, asOfReplica(request.Any()), func() (any, error) {
 			response, err = next(ctx, request)
 			if err != nil {
 				return nil, err
 			}
-			return response.Any(), nil
+			return asOfReplica(response.Any()), nil
 		})
 		if err == nil && response == nil {
 			return next(ctx, request)
@@ -95,10 +95,11 @@ func (m *mask) serveCalls(mux *http.ServeMux) {
 	handle(apiconnect.NewLedgerServiceHandler(window{apiconnect.NewLedgerServiceClient(link, url, calling), &m.lies}, options))
 	handle(apiconnect.NewIntakeServiceHandler(intakeWindow{apiconnect.NewIntakeServiceClient(link, url, calling), &m.lies}, options))
 	handle(apiconnect.NewBoxServiceHandler(apiconnect.NewBoxServiceClient(link, url, calling), options))
+	handle(apiconnect.NewWorkServiceHandler(workWindow{apiconnect.NewWorkServiceClient(link, url, calling), &m.lies}, options))
 	hidden := &httputil.ReverseProxy{Transport: m, FlushInterval: -1, ErrorLog: log.New(io.Discard, "", 0), Rewrite: func(r *httputil.ProxyRequest) {
 		r.Out.URL.Scheme, r.Out.URL.Host = "https", m.hidden
 	}}
-	for _, service := range []string{apiconnect.WorkIntakeServiceName, apiconnect.WorkServiceName, apiconnect.ShareServiceName} {
+	for _, service := range []string{apiconnect.WorkIntakeServiceName, apiconnect.ShareServiceName} {
 		handle("/"+service+"/", hidden)
 	}
 }

@@ -71,7 +71,7 @@ func (f *fort) junkBallots(ctx context.Context, own *impostor.Gateway, poll *bal
 		atGateway, atBox api.Reason
 	}{
 		{"nothing", nil, nil, malformed, malformed},
-		{"ones", bytes.Repeat([]byte{0xff}, len(sound)), bytes.Repeat([]byte{0xff}, len(stub)), notFound, notAllowed},
+		{"ones", bytes.Repeat([]byte{0xff}, len(sound)), bytes.Repeat([]byte{0xff}, len(stub)), notFound, ineligible}, // so high a voter number is that of a dealing or a share
 		{"a part", sound[:1000], stub[:len(stub)-1], malformed, malformed},
 		{"another's signature", unsigned(sound), unsigned(stub), badSignature, badSignature},
 		{"another registrar's pass", blankBallot(poll, falsePass), blankStub(poll, falsePass), ineligible, ineligible},
