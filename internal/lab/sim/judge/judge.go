@@ -107,12 +107,23 @@ func (r *Run) Judge() (*check.Judgement, []string) {
 		}
 	}
 	r.History.Casts = r.firstBallots()
+	r.showLeaves()
 	judgement := check.History(r.History)
 	for _, violation := range judgement.Violations {
 		r.violations = append(r.violations, violation.String())
 	}
 	r.checkLaterBallots()
 	return judgement, r.violations
+}
+
+// showLeaves gives the checker what only the log says of edition 5. That goes with the last balances.
+func (r *Run) showLeaves() {
+	last, clock := &r.History.Balances[len(r.History.Balances)-1], history.NewClock(r.History.Run.Start)
+	for _, l := range r.Log {
+		if history.IsOfLeaves(l.Event.Event) {
+			last.Leaves.Add(l.Event.Event, clock)
+		}
+	}
 }
 
 // firstBallots returns the plan's submissions. One whose voter was counted with a new pass
