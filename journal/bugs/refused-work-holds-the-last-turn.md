@@ -11,7 +11,8 @@ the same member's next copy could win it again. No try was slow, so no box was b
 
 **Fix.** Refusing that one kind of write would have left others, such as one that expires on its way, or a wide poll's share with a value.
 So a piece keeps nobody waiting once the ledger has refused it, or it has failed by itself. And a spare waits for each other member only once.
+Sixteen such pieces, which one member of as many polls can send, also made a lane seem slow, so that it carried no other box's polls. They no longer count.
 
 **Cost.** Spares are checked if a lasting piece's try fails, even through no fault of its member.
 
-**Tests.** `TestAMemberWhoseWorkTheLedgerRefusesKeepsNoOtherOut`, on real nodes, and `TestNoMemberKeepsAnotherOutForLong`.
+**Tests.** `TestAMemberWhoseWorkTheLedgerRefusesKeepsNoOtherOut`, on real nodes; `TestNoMemberKeepsAnotherOutForLong`; `TestPiecesThatTheLedgerRefusesMakeNoLaneSlow`.

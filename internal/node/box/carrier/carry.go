@@ -133,11 +133,12 @@ func (c *Carrier) deliver(ctx context.Context, l *lane, p parcel) error {
 			return err
 		}
 		next := p.after(landed, time.Since(began))
-		if landed.suspect {
+		// A sound proof does not show that the ledger will take a piece.
+		refused := landed.suspect || landed.verdict != api.Reason_REASON_UNSPECIFIED
+		if refused {
 			p.discount() // or a few members could make the lane seem slow
 		}
-		// A sound proof does not show that the ledger will take a piece.
-		if landed.verdict != api.Reason_REASON_UNSPECIFIED || (landed.err != nil && p.alone) {
+		if refused || (landed.err != nil && p.alone) {
 			c.turnstile.Doubt(p.turn)
 		}
 		if landed.err != nil {

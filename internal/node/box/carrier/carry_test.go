@@ -188,6 +188,31 @@ func TestBoxesThatAreAllBusyAreSentOneCopyMoreAndNoOthersPolls(t *testing.T) {
 	})
 }
 
+func TestPiecesThatTheLedgerRefusesMakeNoLaneSlow(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		r.ledger = func(request *api.SubmitWorkRequest, _ int) ([]api.Reason, error) {
+			return slices.Repeat([]api.Reason{api.Reason_REASON_MALFORMED}, len(request.Work.Pieces)), nil
+		}
+		var verdicts []<-chan error
+		for range slowPieces {
+			verdicts = append(verdicts, r.send(r.piece(r.open(keygen, nil), 1, "a"), nil))
+		}
+		time.Sleep(slowAfter + slowAfter/2)
+		for range 3 { // two of which prefer other boxes
+			verdicts = append(verdicts, r.send(r.piece(r.open(keygen, nil), 1, "a"), nil))
+		}
+		time.Sleep(gather)
+		r.mu.Lock()
+		if r.checks != len(verdicts) {
+			t.Errorf("it checked %d pieces of %d", r.checks, len(verdicts))
+		}
+		r.mu.Unlock()
+		for _, verdict := range verdicts {
+			<-verdict
+		}
+	})
+}
+
 func TestACarrierWhoseDiskHangsStillCarries(t *testing.T) {
 	withRig(t, func(t *testing.T, r *rig) {
 		r.keep = func(ctx context.Context) error { return sleep.For(ctx, time.Hour) }
