@@ -843,6 +843,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A share at a handover was refused as forged](work-at-a-handover-is-called-forged.md)
 - [One member could keep the others' work out, and have them named](refused-work-holds-the-last-turn.md)
 - [A box that was handed over during an upload crashed](leaver-dies-of-a-late-upload.md)
+- [A locked poll of the largest size got no key, and all its members were named](largest-locked-dealing-does-not-fit.md)
 - [A limit of twelve million in cents was refused](cost-above-a-billion.md)
 - [A replica that was upgraded late gave up a sound database](sound-folder-taken-for-misapplied.md)
 - [`found alone` let one machine of three expose a wide poll](found-alone-allowed-wide-polls.md)

@@ -198,7 +198,7 @@ func (p *Pool) Do(request *http.Request) (response *http.Response, err error) {
 		note(ctx, int(r.server))
 		return p.send(int(r.server), request.Clone(ctx))
 	}
-	body, err := readAll(ctx, request.Body, request.ContentLength)
+	body, err := readAll(ctx, request.Body, request.ContentLength, rpc.MaxWorkSize)
 	if err != nil {
 		return nil, err
 	}
@@ -258,7 +258,7 @@ func (p *Pool) attempt(i int, request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	answer, err := readAll(request.Context(), response.Body, response.ContentLength)
+	answer, err := readAll(request.Context(), response.Body, response.ContentLength, rpc.MaxMessageSize)
 	if err != nil {
 		return nil, err
 	}
@@ -306,7 +306,7 @@ func (p *Pool) send(i int, request *http.Request) (*http.Response, error) {
 
 // readAll reads and closes a body, whose length may be unknown (negative). If the call
 // is made for a request that this process serves, that request is charged.
-func readAll(ctx context.Context, body io.ReadCloser, length int64) ([]byte, error) {
+func readAll(ctx context.Context, body io.ReadCloser, length int64, most int) ([]byte, error) {
 	if body == nil {
 		return nil, nil
 	}
@@ -314,5 +314,5 @@ func readAll(ctx context.Context, body io.ReadCloser, length int64) ([]byte, err
 	if length == 0 {
 		length = -1 // a client's request says zero for unknown
 	}
-	return limit.ReadAll(ctx, body, length, rpc.MaxMessageSize)
+	return limit.ReadAll(ctx, body, length, most)
 }

@@ -21,8 +21,11 @@ import (
 // MaxLaterBalances bounds [api.GetAccountResponse.Later].
 const MaxLaterBalances = 100
 
-// MaxMessageSize bounds every message.
+// MaxMessageSize bounds every message but one.
 const MaxMessageSize = records.MaxMessage
+
+// MaxWorkSize bounds that one. A lasting dealing may all but fill a message, and its carrier adds the key part and the boxes' words.
+const MaxWorkSize = MaxMessageSize + 64<<10
 
 // LargeBody is the size beyond which a request, such as a dealing, is sent only once
 // the server is ready to read it. That costs a round trip, and makes a refusal or a wait free.

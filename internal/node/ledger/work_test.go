@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
@@ -13,6 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
 const taken = api.Reason_REASON_UNSPECIFIED
@@ -72,6 +74,26 @@ func TestLastingWorkIsKeptByTheReplicas(t *testing.T) {
 			t.Errorf("replica %d has another dealing", replica+1)
 		}
 	}
+}
+
+// A poll may have dealings that all but fill a message, and a carrier adds the key part. The replicas do not look inside either.
+func TestTheLargestLastingDealingFitsBesideItsKeyPart(t *testing.T) {
+	t.Parallel()
+	c := newFifthCluster(t, nil)
+	spec := c.spec(c.now().Add(votingTime))
+	spec.LockKey = c.newMember().secret.PublicFor(bfv.V3).Bytes()
+	p := c.request(spec)
+	piece, largest := c.carried(p.dealBy(1)).Work.Pieces[0], make([]byte, records.MaxMessage-1<<10)
+	piece.Write = p.deal(p.member(1).key, largest).Write
+	id := records.WriteID(piece.Write)
+	write := &rulespb.Write{Id: id[:], Write: must(records.DecodeWrite(piece.Write, c.network.ID)), KeyPart: piece.KeyPart, SlicesHash: piece.SlicesHash}
+	statement := must(records.AttachmentDigest(c.scope.Era, write, p.job))
+	piece.Statement = statement[:]
+	// A result makes up the size of a key part at the standard profile.
+	result := &api.Write{Action: &api.Write_Publish{Publish: &api.Publish{Job: p.job.Id, Counts: make([]uint64, bfv.Standard.KeySize())}}}
+	work := c.worded([]*api.Work_Piece{piece})
+	work.Publishes = append(work.Publishes, must(records.SignWrite(p.member(1).key, c.network.ID, c.now().Add(time.Minute), result)))
+	c.wantVerdicts("the largest dealing", &api.SubmitWorkRequest{Work: work, Lasting: largest}, taken, api.Reason_REASON_TOO_EARLY)
 }
 
 // keyAtBoxes has the first two members deal, through no replica's relay.
