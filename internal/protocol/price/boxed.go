@@ -31,6 +31,11 @@ func BoxedRoomOf(spec *api.JobSpec, params *bfv.Params, keepers, operators int) 
 	return room
 }
 
+// OfOwnRoll is the part of a poll's charge, rounded down and before any doubling, that it would not pay on a standing roll.
+func OfOwnRoll(s genesis.Settings, spec *api.JobSpec, holdsMs int64) uint64 {
+	return times(s.LedgerCharge, uint64(spec.GetMaxVoters())*ledgerPerVoter/mib*days(holdsMs)) / month
+}
+
 // Beats is the charge for the beats of a poll's own gateways: one write for each, for each hour in which the poll may close.
 func Beats(s genesis.Settings, spec *api.JobSpec) uint64 {
 	earliest, latest := spec.CloseRange()

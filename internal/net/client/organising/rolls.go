@@ -181,8 +181,13 @@ func (c *Client) RequestDescribedOnRoll(ctx context.Context, payer, registrar ed
 	})
 }
 
-// QuoteOnRoll is [Client.Quote] for such a request. A contest's room and minimum go by its electorate.
+// QuoteOnRoll is [Client.Quote] for such a request.
 func (c *Client) QuoteOnRoll(ctx context.Context, roll *VoterRoll, spec *api.JobSpec) (*Quote, error) {
+	return c.Quote(ctx, c.OnRoll(roll, spec))
+}
+
+// OnRoll returns a spec as a request for a standing roll. A contest's room and minimum go by its electorate.
+func (c *Client) OnRoll(roll *VoterRoll, spec *api.JobSpec) *api.JobSpec {
 	spec = proto.CloneOf(spec)
 	spec.Roll, spec.RollRevision, spec.Registrar, spec.Breakdowns = roll.Id, roll.Revision, roll.Registrar, roll.Breakdowns
 	// The defaults follow from the number of present members, which the request itself must leave out.
@@ -195,5 +200,5 @@ func (c *Client) QuoteOnRoll(ctx context.Context, roll *VoterRoll, spec *api.Job
 	spec.RollSize = cmp.Or(spec.GetElectorate().GetSize(), spec.RollSize)
 	sized := WithDefaults(c.Trusted(), spec)
 	spec.RollSize, spec.MaxVoters, spec.MinBallots = 0, sized.MaxVoters, sized.MinBallots
-	return c.Quote(ctx, spec)
+	return spec
 }

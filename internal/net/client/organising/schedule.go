@@ -74,13 +74,21 @@ func (c *Client) Extend(ctx context.Context, key ed25519.PrivateKey, id uint64, 
 
 // SignExtension is [client.Client.Sign] for the move that follows those in a record. It is refused as Stale if another comes first.
 func (c *Client) SignExtension(ctx context.Context, key ed25519.PrivateKey, job *api.Job, closes time.Time) ([]byte, error) {
-	if closes.UnixMilli() <= job.ClosesMs() {
-		return nil, api.Refuse(api.Reason_REASON_INVALID_JOB, "that is no later than poll %d's close, %s", job.GetId(), zoned(job.ClosesMs()))
-	}
-	if _, latest := job.Spec().CloseRange(); closes.UnixMilli() > latest {
-		return nil, api.Refuse(api.Reason_REASON_INVALID_JOB, "poll %d was launched to close no later than %s", job.GetId(), zoned(latest))
+	if err := CheckExtension(job, closes); err != nil {
+		return nil, err
 	}
 	return c.signMove(ctx, key, job, closes)
+}
+
+// CheckExtension says why a poll's close may not be put off to some time.
+func CheckExtension(job *api.Job, closes time.Time) error {
+	if closes.UnixMilli() <= job.ClosesMs() {
+		return api.Refuse(api.Reason_REASON_INVALID_JOB, "that is no later than poll %d's close, %s", job.GetId(), zoned(job.ClosesMs()))
+	}
+	if _, latest := job.Spec().CloseRange(); closes.UnixMilli() > latest {
+		return api.Refuse(api.Reason_REASON_INVALID_JOB, "poll %d was launched to close no later than %s", job.GetId(), zoned(latest))
+	}
+	return nil
 }
 
 // closingMargins are how long a move is given to reach the ledger at each try, beyond the round trip
