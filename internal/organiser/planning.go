@@ -5,9 +5,11 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/election"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/organiser/store"
@@ -33,10 +35,16 @@ func (d *Desk) beginChange(ctx context.Context, id string, request rollchange.Re
 	if err != nil {
 		return err
 	}
+	var elections election.UnderWay
+	if request.MayMove() && len(p.Job.Spec().GetBreakdowns()) > 0 {
+		if elections, err = d.electionsAmong(ctx, unsealed); err != nil {
+			return err
+		}
+	}
 	var plan rollchange.Plan
 	err = d.db.Transact(func(tx *store.Tables) (err error) {
 		if p, err = tx.Polls.Get(id); err == nil {
-			plan, err = d.planChange(tx, p, request, counted, unsealed)
+			plan, err = d.planChange(tx, p, request, counted, unsealed, elections)
 		}
 		return err
 	})
@@ -57,10 +65,19 @@ func (d *Desk) beginChange(ctx context.Context, id string, request rollchange.Re
 	})
 }
 
-func (d *Desk) planChange(tx *store.Tables, p *Poll, request rollchange.Request, counted client.Roll, unsealed []*api.Job) (_ rollchange.Plan, err error) {
+func (d *Desk) electionsAmong(ctx context.Context, unsealed []*api.Job) (election.UnderWay, error) {
+	c, err := d.connect()
+	if err != nil {
+		return nil, err
+	}
+	return election.FindUnderWay(ctx, c, unsealed)
+}
+
+func (d *Desk) planChange(tx *store.Tables, p *Poll, request rollchange.Request, counted client.Roll, unsealed []*api.Job, elections election.UnderWay) (_ rollchange.Plan, err error) {
 	var unread error
 	r := d.rollOf(p, tx.Members.Each(p, &unread), counted)
 	if p.Standing != nil {
+		r.Guard = func(from, to uint32) ([]uint64, error) { return elections.Guard(from, to, time.Now()) }
 		r.Open, err = openPolls(tx, p, unsealed)
 		err = cmp.Or(p.Need(Voting), err)
 	}
@@ -124,7 +141,7 @@ func openPolls(tx *store.Tables, front *Poll, unsealed []*api.Job) (open []rollc
 		return nil, err
 	}
 	for _, p := range append(known, unknown...) {
-		o := rollchange.OpenPoll{ID: p.ID, Number: p.Number, Spec: p.Job.Spec(), Admitted: p.Admitted, LacksTurnout: p.LacksTurnout()}
+		o := rollchange.OpenPoll{ID: p.ID, Number: p.Number, Spec: p.Job.Spec(), Admitted: p.Admitted, Counted: p.Job.ElectorateNow().Size, LacksTurnout: p.LacksTurnout()}
 		if o.Shifts, err = tx.History.Shifts(p); err != nil {
 			return nil, err
 		}

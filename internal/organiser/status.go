@@ -143,6 +143,7 @@ func (d *Desk) Status(id string) (Status, error) {
 	s := summaryOf(p)
 	s.Presence, s.Danger = d.lookout.report(p)
 	batches, err := d.db.CountVoters(p)
+	batches = admittedTo(p, batches)
 	s.Form, s.Groups, s.Messages = p.Form(), turnoutByGroup(p, batches), map[string]int{}
 	var size int
 	for _, b := range batches {
@@ -160,7 +161,7 @@ func (d *Desk) Status(id string) (Status, error) {
 	}
 	if p.Standing != nil {
 		shifts, unread := d.db.History.Shifts(p)
-		s.Voters, s.Groups = standingVoters(p, shifts), turnoutByGroup(p, slices.Concat(batches, corrections(shifts)))
+		s.Voters, s.Groups = standingVoters(p, shifts), turnoutByGroup(p, slices.Concat(batches, admittedTo(p, corrections(shifts))))
 		s.Spare = uint32(max(0, int(p.Job.Spec().GetMaxVoters())-s.Voters))
 		return s, cmp.Or(err, unread)
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/net/client/payment"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/organiser/store"
@@ -39,6 +40,9 @@ func (d *Desk) settleAmendment(ctx context.Context, p *Poll, limit Limit) (refus
 	front, a := p.ID, p.Standing.Amendment
 	made, failure := d.takeSteps(ctx, p, limit)
 	isRefused := failure != nil && isHopeless(p, failure)
+	if failure == nil {
+		failure = d.setElectorates(ctx, p, limit)
+	}
 	err = d.db.Change(front, func(tx *store.Tables, p *Poll) error {
 		if err := enterSteps(tx, p, d.registrar(p), a, made); err != nil {
 			return err
@@ -87,10 +91,25 @@ func (d *Desk) takeSteps(ctx context.Context, p *Poll, limit Limit) (made int, e
 			next.Change.Write = signed.Write
 		}
 		if err := d.takeStep(ctx, p, next.Change, members, limit); err != nil {
-			return i, err
+			return i, rollchange.NamingTheVoter(err, members)
 		}
 	}
 	return len(a.Steps), nil
+}
+
+// setElectorates is the end of an amendment, which stays under way until it is done.
+func (d *Desk) setElectorates(ctx context.Context, p *Poll, limit Limit) error {
+	c, err := d.connect()
+	if err != nil {
+		return err
+	}
+	payer, err := d.payer()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := limit(ctx)
+	defer cancel()
+	return p.Standing.Amendment.Electorates.Set(ctx, organising.New(c), payer, d.registrar(p))
 }
 
 func (d *Desk) takeStep(ctx context.Context, p *Poll, change *rollchange.Change, members []Member, limit Limit) error {

@@ -3,11 +3,13 @@ package roll
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // A Form says what a roll's groups and weights stand for. The zero Form has whole weights, and one breakdown at most.
@@ -143,4 +145,20 @@ func (v Voter) In(spec *api.JobSpec) (spelt Voter, cell uint32, ok bool) {
 	v.Group = Cell(names...)
 	cell, ok = organising.CellNumber(spec, v.Group)
 	return v, cell, ok
+}
+
+// IsAdmitted reports whether a voter's groups may vote in a poll of their roll. Only a contest leaves any out.
+func (v Voter) IsAdmitted(spec *api.JobSpec) bool {
+	if spec.GetElectorate() == nil {
+		return true
+	}
+	_, cell, ok := v.In(spec)
+	return ok && records.InElectorate(spec, cell)
+}
+
+// Admitted returns the crowds that may vote in a poll of their roll.
+func Admitted(all organising.Crowds, spec *api.JobSpec) organising.Crowds {
+	admitted := maps.Clone(all)
+	maps.DeleteFunc(admitted, func(crowd organising.Crowd, _ int) bool { return !(Voter{Group: crowd.Group}).IsAdmitted(spec) })
+	return admitted
 }

@@ -113,12 +113,15 @@ func (d *draft) checkEndsFew() error {
 
 // checkRoom refuses more than an open poll counts, since whoever voted last would be turned away. One who leaves may have voted, and so frees none.
 func (d *draft) checkRoom(p OpenPoll) (all organising.Size, _ error) {
-	present := d.heads.crowds.Size()
-	taken := organising.Size{Voters: max(p.Admitted.Voters, present.Voters), Weight: max(p.Admitted.Weight, present.Weight)}
+	present := roll.Admitted(d.heads.crowds, p.Spec).Size()
+	taken := organising.Size{Voters: max(p.Admitted.Voters, p.Counted, present.Voters), Weight: max(p.Admitted.Weight, present.Weight)}
 	all = taken
 	for _, c := range d.changes {
+		if !c.after.IsAdmitted(p.Spec) {
+			continue
+		}
 		held := p.Shifts[c.after.ID].Then.Weight
-		if c.before != nil {
+		if c.before != nil && c.before.IsAdmitted(p.Spec) {
 			held = max(held, c.before.Weight)
 		}
 		if held == 0 && c.after.Weight > 0 {

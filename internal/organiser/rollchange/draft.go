@@ -26,6 +26,9 @@ type draft struct {
 
 	// changes has those with a number first, and then the newcomers.
 	changes []memberChange
+	// movers is how many of the first changes take a member to other contests. They must not have voted in the guarded polls.
+	movers  int
+	guarded []uint64
 	// named is as in an [Amendment].
 	named []Member
 	// remakes says that the changes are to take the place of ones that this store has missed.

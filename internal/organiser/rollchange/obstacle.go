@@ -59,6 +59,9 @@ const (
 	RemakeMustWait
 	RemakeEndsLinks
 	TwoSpellings
+	MovesAVoter
+	MovesTooLate
+	MovesTooMany
 )
 
 const tickDifferent = "tick “This is a different person”."
@@ -107,6 +110,9 @@ var obstacleWords = map[Obstacle]string{
 	Namesake:        "{voter} has a link already, and has had this name or address, or one like it. If it is the same person, replace their link. If not, " + tickDifferent,
 	MayBeBack:       "{voter} has left, and may have voted in poll {count}, which is open. If it is the same person, add them as they were, and then replace their link. If not, " + tickDifferent,
 	TwoSpellings:    "{voter} and another newcomer have two spellings of one mailbox. If it is the same person, add them once. If not, " + tickDifferent,
+	MovesAVoter:     "{voter} has voted, and cannot be moved to another constituency until the election has closed.",
+	MovesTooLate:    "{voter} may have voted in poll {count}, which has closed, and cannot be moved to another constituency until the rest of the election has.",
+	MovesTooMany:    "While an election is open, at most {count} members can be moved to other constituencies at once.",
 	LeaversAddress:  "{voter} was the address of a member who has left. To bring them back, add them.",
 	RemakeMustWait:  "This copy of the roll is out of date, and cannot be remade while poll {count} is open.",
 	RemakeEndsLinks: "This copy of the roll is out of date, and to remake it would end {count} links.",

@@ -38,7 +38,10 @@ type Request struct {
 }
 
 // MayAdd reports whether it could bring an open poll more voters, or more weight.
-func (r Request) MayAdd() bool { return len(r.Join) > 0 || (r.Renew != nil && r.Renew.Weight > 0) }
+func (r Request) MayAdd() bool { return r.MayMove() || (r.Renew != nil && r.Renew.Weight > 0) }
+
+// MayMove reports whether it could give a member another group.
+func (r Request) MayMove() bool { return len(r.Join) > 0 || (r.Renew != nil && r.Renew.Group != "") }
 
 // A Renewal gives a member a new link. What it leaves at zero stays as it is.
 // On a poll's own roll Who may be a voter number, and neither Group nor Weight can change.
@@ -70,6 +73,8 @@ type Roll struct {
 
 	// Open has a standing roll's polls that may still take ballots.
 	Open []OpenPoll
+	// Guard is needed if the request MayMove. It returns the polls in which a member must not have voted, to go from one cell to another.
+	Guard func(from, to uint32) ([]uint64, error)
 
 	// The rest is for a poll's own roll. Shut is why that poll takes no change, if it does not.
 	Shut error
@@ -87,6 +92,8 @@ type OpenPoll struct {
 	Spec   *api.JobSpec
 	// Admitted is the room that is taken, by all who have had a link while it was open.
 	Admitted organising.Size
+	// Counted is the ledger's size of a contest's electorate.
+	Counted uint32
 	// Shifts is by id.
 	Shifts map[uint32]Shift
 	// Predecessors have had their places taken by others since the launch.

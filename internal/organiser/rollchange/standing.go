@@ -1,6 +1,9 @@
 package rollchange
 
 import (
+	"cmp"
+
+	"github.com/quorumglass/quorumglass/internal/net/client/election"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/problem"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
@@ -20,6 +23,8 @@ type Amendment struct {
 	Predecessors []Member `json:"predecessors,omitempty"`
 	// Admitted is what the open polls' will be, by their ids.
 	Admitted map[string]organising.Size `json:"admitted,omitempty"`
+	// Electorates are the sizes to give the open contests, once the steps are made.
+	Electorates election.Sizes `json:"electorates,omitzero"`
 	// Remakes says that the store had missed changes.
 	Remakes bool `json:"remakes,omitempty"`
 	// Columns, if set, become the roll's at the end.
@@ -54,6 +59,7 @@ func (d *draft) planStanding() (a *Amendment, err error) {
 		}
 		return nil, err
 	}
+	unmoved := d.guardMoves()
 	a, after := d.amendment()
 	switch {
 	case isCurrent:
@@ -67,8 +73,9 @@ func (d *draft) planStanding() (a *Amendment, err error) {
 		}
 		a, _ = d.amendment()
 	}
+	a.Electorates = election.Sizes{Revision: d.Ledger.Revision + uint64(len(a.Steps)), Voters: d.electorates(after.crowds)}
 	a.Admitted, err = d.check()
-	return a, err
+	return a, cmp.Or(unmoved, err)
 }
 
 func (d *draft) editStanding() error {
@@ -101,6 +108,9 @@ func (d *draft) amendment() (*Amendment, *Headcount) {
 	a, heads := &Amendment{Tally: d.tally(), Named: d.named, Remakes: d.remakes}, d.heads.clone()
 	addStep := func() {
 		change := &Change{Follows: d.Ledger.Revision + uint64(len(a.Steps)), Size: max(heads.numbers, d.Ledger.Size), Digest: heads.namedDigest()}
+		if len(a.Steps) == 0 {
+			change.UnlessVotedIn = d.guarded
+		}
 		a.Steps = append(a.Steps, Step{change, len(a.Members)})
 	}
 	for _, v := range d.named {
@@ -116,7 +126,7 @@ func (d *draft) amendment() (*Amendment, *Headcount) {
 		if a.Members = append(a.Members, c.after); c.isSuccession() {
 			a.Predecessors = append(a.Predecessors, *c.before)
 		}
-		if isFull := c.after.Generation > 0 && (i+1)%records.MaxGenerations == 0; isFull || i+1 == len(d.changes) {
+		if isFull := c.after.Generation > 0 && (i+1)%records.MaxGenerations == 0; isFull || i+1 == d.movers || i+1 == len(d.changes) {
 			addStep()
 		}
 	}

@@ -88,6 +88,8 @@ type Change struct {
 	// Digest is of the store's Own list, or else the one that the ledger has.
 	Digest []byte `json:"digest,omitempty"`
 	Own    bool   `json:"own,omitempty"`
+	// UnlessVotedIn is set if it moves members between contests.
+	UnlessVotedIn []uint64 `json:"unless_voted_in,omitempty"`
 	// Write is the signed write, once there is one.
 	Write []byte `json:"write,omitempty"`
 }
@@ -106,10 +108,10 @@ func (l *Ledger) Note(change *Change, raised []*api.Generation) {
 	}
 }
 
-func withEntry[V any](bySerial map[uint32]V, serial uint32, value V) map[uint32]V {
-	if bySerial == nil {
-		bySerial = map[uint32]V{}
+func withEntry[K comparable, V any](entries map[K]V, key K, value V) map[K]V {
+	if entries == nil {
+		entries = map[K]V{}
 	}
-	bySerial[serial] = value
-	return bySerial
+	entries[key] = value
+	return entries
 }

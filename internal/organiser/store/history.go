@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
@@ -97,11 +98,11 @@ func (t History) Shifts(p *Poll) (map[uint32]rollchange.Shift, error) {
 	for _, h := range periods {
 		moved, isSeen := all[h.now.ID]
 		if !isSeen {
-			if moved = (rollchange.Shift{Now: h.now, Then: h.now, Voted: h.voted}); h.until > last {
+			if moved = (rollchange.Shift{Now: h.now, Then: h.now, Voted: h.voted}); h.until > last || !h.now.IsAdmitted(spec) {
 				moved.Then.Weight = 0
 			}
 		}
-		if h.since <= last && h.weight > moved.Then.Weight {
+		if h.since <= last && h.weight > moved.Then.Weight && (roll.Voter{Group: h.group}).IsAdmitted(spec) {
 			moved.Then.Weight, moved.Then.Group = h.weight, h.group
 		}
 		all[h.now.ID] = moved

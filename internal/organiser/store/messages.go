@@ -1,6 +1,11 @@
 package store
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+)
 
 // Messages has each message that was queued for a voter, and what became of it.
 type Messages struct{ s source }
@@ -78,6 +83,12 @@ func (t Messages) queue(poll, kind, condition string, args ...any) (int64, error
 	if err := t.skipUsedIDs(); err != nil {
 		return 0, err
 	}
+	switch outsiders, err := t.outsiders(poll); {
+	case err != nil:
+		return 0, err
+	case len(outsiders) > 0:
+		condition, args = condition+" AND v.grouping NOT IN (SELECT value FROM json_each(?))", append(args, asJSON(outsiders))
+	}
 	result, err := t.s.Exec(`INSERT INTO messages (kind, poll, voter, serial)
 		SELECT ?, v.poll, v.id, v.serial FROM voters v LEFT JOIN messages m ON m.id = (`+latestMessage+`)
 		WHERE v.poll = ? AND v.email != '' AND `+condition+` ORDER BY v.id`, append([]any{kind, poll}, args...)...)
@@ -85,6 +96,16 @@ func (t Messages) queue(poll, kind, condition string, args ...any) (int64, error
 		return 0, err
 	}
 	return result.RowsAffected()
+}
+
+// outsiders returns the groups that a contest does not admit, who get none of its mail.
+func (t Messages) outsiders(poll string) ([]string, error) {
+	p, err := Polls(t).Get(poll)
+	if err != nil || p.Job.Spec().GetElectorate() == nil {
+		return nil, err
+	}
+	groups, err := column[string](t.s, "SELECT DISTINCT grouping FROM members WHERE roll = ?", p.rollID)
+	return slices.DeleteFunc(groups, func(group string) bool { return roll.Voter{Group: group}.IsAdmitted(p.Job.Spec()) }), err
 }
 
 // skipUsedIDs moves the messages' ids on to the time. A Message-ID is made from one, and a mailbox drops what it takes

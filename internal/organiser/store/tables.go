@@ -111,7 +111,7 @@ func putJSON(s source, query string, key, value any) error {
 }
 
 // asJSON is for json_each.
-func asJSON(serials []uint32) string {
-	text, _ := json.Marshal(append([]uint32{}, serials...)) // numbers cannot fail
+func asJSON[T uint32 | string](values []T) string {
+	text, _ := json.Marshal(append([]T{}, values...)) // these cannot fail
 	return string(text)
 }

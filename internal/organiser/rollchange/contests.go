@@ -1,0 +1,100 @@
+package rollchange
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/client/election"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+// Only the ledger knows, at the moment of a change, who has voted. So a change that takes members to other contests names the
+// polls that they must not have voted in, and the ledger may refuse it. That must leave nothing half made, and must not
+// be on account of somebody who only leaves. So those members, and no others, are in the amendment's first write.
+
+// guardMoves puts the movers first. One who has left and comes back in another group is a mover too.
+func (d *draft) guardMoves() error {
+	var movers, others []memberChange
+	guards := map[[2]uint32][]uint64{}
+	for _, c := range d.changes {
+		move, isMove := c.cells(d.Job.Spec())
+		polls, isKnown := guards[move]
+		if isMove && !isKnown && d.Guard != nil {
+			var err error
+			polls, err = d.Guard(move[0], move[1])
+			if closed, ok := errors.AsType[election.ClosedError](err); ok {
+				return Error{Obstacle: MovesTooLate, Voter: c.before.Voter, Count: closed.Poll}
+			} else if err != nil {
+				return err
+			}
+			guards[move], d.guarded = polls, append(d.guarded, polls...)
+		}
+		if len(polls) > 0 {
+			movers = append(movers, c)
+		} else {
+			others = append(others, c)
+		}
+	}
+	if len(movers) > records.MaxGenerations {
+		return Error{Obstacle: MovesTooMany, Count: records.MaxGenerations}
+	}
+	slices.Sort(d.guarded)
+	d.changes, d.movers, d.guarded = append(movers, others...), len(movers), slices.Compact(d.guarded)
+	return nil
+}
+
+// cells returns the one that a member leaves and the one that they enter, if those differ.
+func (c memberChange) cells(spec *api.JobSpec) (move [2]uint32, isMove bool) {
+	if c.before == nil || c.after.Weight == 0 {
+		return move, false
+	}
+	_, from, _ := c.before.In(spec)
+	_, to, _ := c.after.In(spec)
+	if from == to {
+		return move, false
+	}
+	return [2]uint32{from, to}, true
+}
+
+// electorates returns each open contest's size, given the roll's crowds after the change. Those who have left the roll since
+// its launch still count, as they may have voted. Those who were moved out have not, but the ledger lets no size fall.
+func (d *draft) electorates(after organising.Crowds) (sizes map[uint64]uint32) {
+	for _, p := range d.Open {
+		if p.Spec.GetElectorate() == nil {
+			continue
+		}
+		left := map[uint32]bool{}
+		for id, moved := range p.Shifts {
+			if moved.Now.Weight == 0 && moved.Then.Weight > 0 && moved.Now.IsAdmitted(p.Spec) {
+				left[id] = true
+			}
+		}
+		for _, c := range d.changes {
+			if c.after.Weight > 0 {
+				delete(left, c.after.ID)
+			} else if c.leaves() && c.before.IsAdmitted(p.Spec) {
+				left[c.after.ID] = true
+			}
+		}
+		sizes = withEntry(sizes, p.Number, max(p.Counted, roll.Admitted(after, p.Spec).Size().Voters+uint32(len(left))))
+	}
+	return sizes
+}
+
+// NamingTheVoter turns the ledger's refusal to move one of some members into an [Error]. It leaves any other as it is.
+func NamingTheVoter(err error, members []Member) error {
+	if api.ReasonOf(err) != api.Reason_REASON_ALREADY_VOTED {
+		return err
+	}
+	named := Error{Obstacle: MovesAVoter}
+	// The ledger remembers only the words of its answer, and not the list of numbers. Without them the member goes unnamed.
+	if at := slices.IndexFunc(members, func(v Member) bool { return strings.Contains(err.Error(), fmt.Sprintf("voter %d ", v.Serial)) }); at >= 0 {
+		named.Voter = members[at].Voter
+	}
+	return named
+}
