@@ -39,6 +39,10 @@ type booth struct {
 	// id is the poll's number, once that is known. poll is set only if it had to be fetched.
 	id   uint64
 	poll *voting.Poll
+	// electionID is the number of any poll of the election that this run is about, if it is about one.
+	electionID uint64
+	// confirm, if set, makes this one contest of such a run, and takes its outcome.
+	confirm func(receiptView)
 	// carriesOn says that an earlier run chose the poll.
 	carriesOn bool
 	// isNamed says that the voter gave its number. Otherwise firstTried is when they first gave these answers.
@@ -91,6 +95,8 @@ no answers. Other answers are refused. Once you have the receipt and have logged
 nothing that is saved shows your answers, so give none to see the receipt again.
 
 A standing roll's link serves all its polls. If several are open, name one with --poll.
+In an election, give the answers of all your contests in the ballot's order, and they
+are cast together. With --poll, you vote or change your vote in that contest alone.
 
 If the poll lets votes be changed, the first vote prints a change code. Keep it secret.
 With --change and the same link, on any machine, new answers replace the last.`,
@@ -104,10 +110,14 @@ With --change and the same link, on any machine, new answers replace the last.`,
 	}
 	cmd.Flags().StringVar(&b.dir, "save-in", ".", "the `folder` for the ballot and its receipt")
 	cmd.Flags().Uint64Var(&b.id, "poll", 0, "the poll's `number`, if the link is for a standing roll")
+	cmd.Flags().Uint64Var(&b.electionID, "election", 0, "the `number` of any poll of the election, if the roll has other polls open too")
 	cmd.Flags().StringVar(&code, "change", "", "replace your vote, with the `code` that the first one gave")
 	// Lets another device check what was encrypted; the gain was not measured. Off, because nothing is cast. Turn
 	// it on to look for a fault: being told in advance, it catches no cheat (journal/cryptography-review.md).
 	cmd.Flags().BoolVar(&b.challenge, "challenge", false, `cast nothing, and save an opened ballot for "quorumglass ballot check"`)
+	for _, other := range []string{"poll", "change", "challenge"} {
+		cmd.MarkFlagsMutuallyExclusive("election", other)
+	}
 	return command.User(cmd, func(ctx context.Context, s *command.Session, args []string) (err error) {
 		b.Session, b.args, b.loginDir = s, args[1:], loginDir()
 		if keys, ok := s.In.(*os.File); ok && command.IsTerminal(keys) && command.IsTerminal(s.Notes) {

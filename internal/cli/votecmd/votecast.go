@@ -103,7 +103,7 @@ func (b *booth) cast(ctx context.Context) (err error) {
 	}
 	defer func() { b.settleTry(ctx, err) }()
 	if err := b.choose(ctx); err != nil {
-		return err
+		return b.castIfElection(ctx, err)
 	}
 	kept, err := b.keptBallot(ctx)
 	if err != nil {
@@ -147,7 +147,7 @@ func (b *booth) cast(ctx context.Context) (err error) {
 		if kept.isGuessed { // so only its stub was ever sent
 			b.discard(data)
 		}
-		return command.WithHint(command.UsageError{Err: err}, "nothing was cast; name a poll with --poll")
+		return explainChoice(err)
 	}
 	if b.turn > 0 && api.ReasonOf(err) == api.Reason_REASON_ALREADY_VOTED {
 		return command.WithHint(err, "another change came first, and stands; to replace it, give another folder with --save-in")
@@ -187,6 +187,10 @@ func (b *booth) cast(ctx context.Context) (err error) {
 	if v.Standing == voting.Replaced && len(b.args) > 0 {
 		return command.WithHint(api.Refuse(api.Reason_REASON_ALREADY_VOTED, "these answers were cast before, and a later ballot has replaced them; that one stands"),
 			"to go back to them, give --change and another folder with --save-in")
+	}
+	if b.confirm != nil {
+		b.confirm(v)
+		return nil
 	}
 	return b.Print(v)
 }

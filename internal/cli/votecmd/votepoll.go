@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/election"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
@@ -29,7 +31,7 @@ func (b *booth) pendingPath() string {
 
 // notePending keeps an earlier poll's note. A vote that names its poll must not have that one's answers cast in another.
 func (b *booth) notePending() error {
-	if _, err := os.Stat(b.pendingPath()); err == nil || b.id == b.pass.RollID() {
+	if _, err := os.Stat(b.pendingPath()); err == nil || b.id == b.pass.RollID() || b.confirm != nil {
 		return nil
 	} else if command.IsMisread(err) {
 		return err
@@ -114,6 +116,9 @@ func (b *booth) choosePoll(ctx context.Context) error {
 	if b.id != 0 {
 		return nil
 	}
+	if err := b.recallElection(); err != nil {
+		return err
+	}
 	text, err := os.ReadFile(b.pendingPath())
 	if err == nil {
 		if b.id, err = command.ParsePoll(string(text)); err != nil {
@@ -144,15 +149,25 @@ func (b *booth) choosePoll(ctx context.Context) error {
 	if movedOn, ok := errors.AsType[*voting.MovedOnError](err); ok {
 		return explainMovedOn(movedOn)
 	}
-	if _, ok := errors.AsType[*voting.ChoiceError](err); ok {
-		return command.WithHint(command.UsageError{Err: err}, "nothing was cast; name a poll with --poll")
-	} else if err != nil {
-		return err
+	if err != nil {
+		return explainChoice(err)
 	}
 	if b.id = b.poll.Job.Id; b.id != b.pass.RollID() && len(b.args) > 0 && !b.JSON {
 		b.Note("Voting in poll %d: %s", b.id, display.Plain(b.poll.Job.Spec().GetTitle()))
 	}
 	return nil
+}
+
+// explainChoice leaves any other error as it is.
+func explainChoice(err error) error {
+	choice, ok := errors.AsType[*voting.ChoiceError](err)
+	switch {
+	case !ok:
+		return err
+	case slices.ContainsFunc(choice.Open, election.MayBePart):
+		return command.WithHint(command.UsageError{Err: err}, "nothing was cast; name a poll with --poll, or any poll of an election with --election")
+	}
+	return command.WithHint(command.UsageError{Err: err}, "nothing was cast; name a poll with --poll")
 }
 
 func explainMovedOn(err *voting.MovedOnError) error {

@@ -13,16 +13,22 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
-// A ChoiceError says that a standing roll has no open poll, or several.
+// A ChoiceError says that a standing roll has no open poll, or several, or one that is part of an election.
 type ChoiceError struct {
 	Roll uint64
 	// Open has their proved records.
 	Open []*api.Job
+
+	// isSure says that two gateways have just listed those.
+	isSure bool
 }
 
 func (e *ChoiceError) Error() string {
 	if len(e.Open) == 0 {
 		return fmt.Sprintf("roll %d has no open poll", e.Roll)
+	}
+	if len(e.Open) == 1 {
+		return fmt.Sprintf("roll %d's open poll, %d, %q, is one contest of an election", e.Roll, e.Open[0].Id, e.Open[0].Spec().GetTitle())
 	}
 	var names []string
 	for _, job := range e.Open {
@@ -53,20 +59,21 @@ func (c *Client) OpenFor(ctx context.Context, pass client.Pass) (*Poll, error) {
 	if len(list.polls) == 0 { // so there is no ticket to hurry for
 		list = c.withWitness(ctx, agendaQuery{roll: pass.Roll}, list)
 	}
-	// One that opens later is meant only if there is no other.
-	open := list.records()
-	if begun := slices.DeleteFunc(slices.Clone(open), opensLater); len(begun) > 0 {
-		open = begun
-	}
+	open := begunOrAll(list.records())
 	if len(open) == 1 {
-		return c.openListed(ctx, list, open[0].Id)
+		// Like the choice itself, this must not keep a voter from their ticket.
+		asking, cancel := context.WithTimeout(ctx, detailsPatience)
+		defer cancel()
+		if isContest, err := c.isContest(asking, open[0]); !isContest {
+			return c.openListed(ctx, list, open[0].Id, err == nil)
+		}
 	}
 	if len(open) == 0 && noPoll != nil {
 		if _, err := c.RollLeaves(ctx, pass.Roll, 0, 0); err != nil {
 			return nil, noPoll
 		}
 	}
-	return nil, &ChoiceError{pass.Roll, open}
+	return nil, &ChoiceError{pass.Roll, open, list.oldMs == 0 && c.AreWitnesses(list.from)}
 }
 
 // pollUnlessRollFrom returns nil if the number is proved to be a standing roll's, by a poll that names it.
@@ -82,15 +89,15 @@ func (c *Client) pollUnlessRollFrom(ctx context.Context, g *client.Gateway, id u
 	return nil, err
 }
 
-// openListed fetches no key that came with the list.
-func (c *Client) openListed(ctx context.Context, list agenda, id uint64) (*Poll, error) {
+// openListed fetches no key that came with the list. The poll is a guess unless it is known to stand alone.
+func (c *Client) openListed(ctx context.Context, list agenda, id uint64, standsAlone bool) (*Poll, error) {
 	poll, err := pollOf(list.polls[slices.IndexFunc(list.polls, func(job client.ProvenJob) bool { return job.Record.Id == id })])
 	if err != nil || poll.crypto == nil || poll.IsProvisional {
 		if poll, err = c.OpenToVote(ctx, id); err != nil {
 			return nil, err
 		}
 	}
-	if list.oldMs != 0 || !c.AreWitnesses(list.from) {
+	if poll.standsAlone = standsAlone; !standsAlone || list.oldMs != 0 || !c.AreWitnesses(list.from) {
 		own := time.Now().UnixMilli()
 		theirs := cmp.Or(list.oldMs, own)
 		poll.guess = &guess{fromMs: min(own, theirs), toMs: max(own, theirs), doubted: list.doubted}

@@ -37,26 +37,35 @@ func (c *Client) Confirmation(poll *Poll) func(context.Context) error {
 		return nil
 	}
 	return func(ctx context.Context) error {
-		query, list := agendaQuery{roll: poll.Job.RollID(), guessed: poll}, poll.guess.fresh
-		if list == nil {
-			first, err := c.firstAgendaOf(ctx, query)
-			if err != nil {
-				return err
-			}
-			list = &first
+		rivals, err := c.rivalsOf(ctx, poll)
+		var isContest bool
+		if err == nil && len(rivals) == 0 && !poll.standsAlone {
+			isContest, err = c.isContest(ctx, poll.Job)
 		}
-		// The poll may close at any moment, and then awaits this voter only for its grace.
-		grace := time.Duration(records.GraceMs(poll.Job.Spec())) * time.Millisecond
-		asking, cancel := context.WithTimeout(ctx, min(grace/2, client.GraveWait))
-		defer cancel()
-		rivals := slices.DeleteFunc(c.withWitness(asking, query, *list).records(), func(job *api.Job) bool {
-			return job.Id == poll.Job.Id || !poll.guess.mayMean(job)
-		})
-		if len(rivals) > 0 {
-			return &ChoiceError{query.roll, append([]*api.Job{poll.Job}, rivals...)}
+		if len(rivals) > 0 || isContest {
+			return &ChoiceError{Roll: poll.Job.RollID(), Open: append([]*api.Job{poll.Job}, rivals...)}
 		}
-		return ctx.Err()
+		return err
 	}
+}
+
+// rivalsOf returns the other polls that the voter may have meant.
+func (c *Client) rivalsOf(ctx context.Context, poll *Poll) ([]*api.Job, error) {
+	query, list := agendaQuery{roll: poll.Job.RollID(), guessed: poll}, poll.guess.fresh
+	if list == nil {
+		first, err := c.firstAgendaOf(ctx, query)
+		if err != nil {
+			return nil, err
+		}
+		list = &first
+	}
+	// The poll may close at any moment, and then awaits this voter only for its grace.
+	grace := time.Duration(records.GraceMs(poll.Job.Spec())) * time.Millisecond
+	asking, cancel := context.WithTimeout(ctx, min(grace/2, client.GraveWait))
+	defer cancel()
+	return slices.DeleteFunc(c.withWitness(asking, query, *list).records(), func(job *api.Job) bool {
+		return job.Id == poll.Job.Id || !poll.guess.mayMean(job)
+	}), ctx.Err()
 }
 
 // rivalsClaimedBy asks the replicas, through one gateway, for the roll's other polls that have been unsealed since a guess.

@@ -44,6 +44,8 @@ type Poll struct {
 	crypto *ballot.Poll
 	// guess is set if its choice has yet to be confirmed.
 	guess *guess
+	// standsAlone says that it is known to be part of no election.
+	standsAlone bool
 }
 
 // Open waits until a poll has its key, and checks the key and the questions
