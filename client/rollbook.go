@@ -19,6 +19,8 @@ type rollBook struct {
 	turn *semaphore.Weighted
 	// admitted is nil until this program has shown a list. It changes only in a turn.
 	admitted atomic.Pointer[admitted]
+	// seating is likewise, for an election's list.
+	seating atomic.Pointer[seating]
 
 	mu   sync.Mutex
 	roll *organising.VoterRoll

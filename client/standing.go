@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -19,7 +20,7 @@ import (
 // Members is the caller's whole list of a [StandingRoll]'s voters. It is only checked, as a [Poll]'s is, and is not sent.
 type Members struct {
 	Voters []Voter
-	// These two are as in a [Poll]. A roll's groups are those of its first voters, for good.
+	// These two are as in a [Poll]. A roll's groups are those of its first voters, for good. A lone breakdown is called "Group" unless it is named.
 	Breakdowns   []string
 	VotesMayShow bool
 }
@@ -46,6 +47,9 @@ func (n *Network) CreateRoll(ctx context.Context, key ed25519.PrivateKey, member
 	nonce := records.NewNonce()
 	roll := &api.MakeRoll{
 		Registrar: keyfile.Public(organising.DeriveRegistrar(key, nonce[:])), Size: spec.RollSize, Breakdowns: organising.WithDefaults(n.client().Genesis(), spec).Breakdowns,
+	}
+	if len(members.Breakdowns) == 1 && len(roll.Breakdowns) == 1 {
+		roll.Breakdowns[0].Name = members.Breakdowns[0]
 	}
 	write, err := n.organiser.SignRoll(ctx, key, roll, nonce)
 	if err != nil {
@@ -110,7 +114,7 @@ func (r *StandingRoll) Link(place uint32, voter Voter) (link, second string, err
 	if !ok {
 		return "", "", fmt.Errorf("%q is none of the groups %q", voter.Group, spec.GroupNames())
 	}
-	if err := r.book.admitted.Load().check(place, voter.weight(spec)); err != nil {
+	if err := cmp.Or(r.book.admitted.Load().check(place, voter.weight(spec)), r.book.seating.Load().check(place, cell)); err != nil {
 		return "", "", err
 	}
 	terms := ballot.Terms{Roll: roll.Id, Serial: member.Serial, Generation: member.Generation, Group: cell, Weight: voter.weight(spec)}
@@ -129,7 +133,7 @@ func (r *StandingRoll) memberAt(roll *organising.VoterRoll, place uint32) (*api.
 // Enlarge admits those who have been added to the end of the list, to the roll's open polls too.
 // If one of those could not count them all, at their weights, the [Reason] is InvalidJob.
 func (r *StandingRoll) Enlarge(ctx context.Context, members Members) error {
-	return r.change(ctx, func(roll *organising.VoterRoll) (*api.ChangeRoll, error) {
+	return r.change(ctx, members.Voters, func(roll *organising.VoterRoll) (*api.ChangeRoll, error) {
 		if len(members.Voters) < int(roll.Size) {
 			return nil, nil
 		}
@@ -160,7 +164,7 @@ func (r *StandingRoll) checkRoom(ctx context.Context, roll *organising.VoterRoll
 	for _, job := range open {
 		spec := job.Spec()
 		fits = fits.with(list, spec)
-		electors := r.present(roll, spec.RollRevision, list)
+		electors := admittedBy(roll, spec, r.present(roll, spec.RollRevision, list))
 		// If members who have their first links have weights, the poll was meant to leave weights out.
 		if spec.Unweighted && hasWeights(electors) && !hasWeights(withFirstLinks) {
 			return api.Refuse(api.Reason_REASON_INVALID_JOB, "poll %d is open, and would count each member as 1 whatever their weight; wait for its close", job.Id)
@@ -191,9 +195,9 @@ func hasWeights(voters []Voter) bool {
 }
 
 // Replace withdraws a lost link, and [StandingRoll.Link] then gives a new one. A ballot that was counted stays counted.
-// Before a link with a new weight, give [StandingRoll.Enlarge] the new list.
+// Before a link with a new weight, give [StandingRoll.Enlarge] the new list. For one in a new group, use [StandingRoll.Move].
 func (r *StandingRoll) Replace(ctx context.Context, place uint32) error {
-	return r.change(ctx, func(roll *organising.VoterRoll) (*api.ChangeRoll, error) {
+	return r.change(ctx, nil, func(roll *organising.VoterRoll) (*api.ChangeRoll, error) {
 		member, err := r.memberAt(roll, place)
 		if err != nil {
 			return nil, err
@@ -205,7 +209,7 @@ func (r *StandingRoll) Replace(ctx context.Context, place uint32) error {
 
 // Revoke withdraws a member's link for good.
 func (r *StandingRoll) Revoke(ctx context.Context, place uint32) error {
-	return r.change(ctx, func(roll *organising.VoterRoll) (*api.ChangeRoll, error) {
+	return r.change(ctx, nil, func(roll *organising.VoterRoll) (*api.ChangeRoll, error) {
 		if roll.Generations[r.PublicNumber(place)] == organising.Withdrawn {
 			return nil, nil
 		}
@@ -214,18 +218,21 @@ func (r *StandingRoll) Revoke(ctx context.Context, place uint32) error {
 	})
 }
 
-func (r *StandingRoll) change(ctx context.Context, plan func(*organising.VoterRoll) (*api.ChangeRoll, error)) error {
+// change is given the list as it will be, unless that brings no contest more voters.
+func (r *StandingRoll) change(ctx context.Context, list []Voter, plan func(*organising.VoterRoll) (*api.ChangeRoll, error)) error {
 	return r.following(ctx, func(roll *organising.VoterRoll) error {
 		var planned *api.ChangeRoll
-		_, err := r.network.organiser.ChangeRoll(ctx, r.payer, r.registrar, roll, func(roll *organising.VoterRoll) (_ *api.ChangeRoll, err error) {
+		before, err := r.network.organiser.ChangeRoll(ctx, r.payer, r.registrar, roll, func(roll *organising.VoterRoll) (_ *api.ChangeRoll, err error) {
 			r.book.advance(nil, roll)
 			if planned, err = plan(roll); err != nil {
 				planned = nil
 			}
 			return planned, err
 		})
-		r.book.note(planned, err)
-		return err
+		if r.book.note(planned, err); err != nil {
+			return err
+		}
+		return r.recount(ctx, before, before.After(planned), list)
 	})
 }
 
@@ -287,14 +294,25 @@ func (r *StandingRoll) Create(ctx context.Context, poll Poll) (number uint64, er
 	return number, err
 }
 
-func (r *StandingRoll) specOf(roll *organising.VoterRoll, poll Poll) (*api.JobSpec, error) {
-	switch {
-	case len(poll.Voters) != int(roll.Size):
+func (r *StandingRoll) specOf(roll *organising.VoterRoll, poll Poll) (_ *api.JobSpec, err error) {
+	if poll.Voters, err = r.presentNow(roll, poll.Voters); err != nil {
+		return nil, err
+	}
+	return r.specFor(roll, poll)
+}
+
+func (r *StandingRoll) presentNow(roll *organising.VoterRoll, list []Voter) ([]Voter, error) {
+	if len(list) != int(roll.Size) {
 		return nil, fmt.Errorf("a poll of roll %d needs all its %d places as Voters", roll.Id, roll.Size)
-	case poll.WeightDecimals > 0:
+	}
+	return r.present(roll, roll.Revision, list), nil
+}
+
+// specFor is given a poll whose Voters are just those who may vote in it.
+func (r *StandingRoll) specFor(roll *organising.VoterRoll, poll Poll) (*api.JobSpec, error) {
+	if poll.Breakdowns = nil; poll.WeightDecimals > 0 {
 		return nil, errors.New("weights on a standing roll have no decimals")
 	}
-	poll.Voters, poll.Breakdowns = r.present(roll, roll.Revision, poll.Voters), nil
 	spec := poll.specWith(r.registrar, organising.StandingSpare(uint32(len(poll.Voters)), roll.Size))
 	spec.Groups, spec.GroupMinimum, spec.CellMinimum = nil, 0, 0
 	if len(roll.Breakdowns) > 0 && slices.ContainsFunc(poll.Voters, func(v Voter) bool { return v.Group != "" }) {

@@ -28,7 +28,7 @@ const NoAnswer = voting.NoAnswer
 // After Unavailable the ballot may be counted all the same. Call again with the same link and answers: this Network
 // keeps up to a thousand such ballots, in memory, and sends the same one. A new one would get AlreadyVoted.
 //
-// The vote cannot be changed. For one that can, or to name one of a standing roll's polls, use [Network.Cast].
+// An election is voted in with [Network.Sheet]. The vote cannot be changed. For one that can, or to name one of a standing roll's polls, use [Network.Cast].
 func (n *Network) Vote(ctx context.Context, link string, answers ...[]int) (receipt []byte, err error) {
 	return n.Cast(ctx, Ballot{Link: link, Answers: answers})
 }
