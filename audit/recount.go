@@ -32,8 +32,10 @@ func (e *examination) recount(ctx context.Context, opened records.Opened) error 
 func (e *examination) checkDetails(c *check) {
 	spec := e.record.Spec()
 	if data, ok := e.blob(c, detailsFile, spec.DetailsHash, BrokenRule); ok {
-		if _, err := records.ParseDetails(spec, data); err != nil {
+		if details, err := records.ParseDetails(spec, data); err != nil {
 			c.find(BrokenRule, "%v", err)
+		} else {
+			e.report.Details = details
 		}
 	}
 	c.show("the options' descriptions and links are those that the request names")

@@ -86,8 +86,10 @@ type ShutOut = observing.ShutOut
 // A Report is the outcome of an audit. A poll that failed by the rules is OK.
 type Report struct {
 	// Job is the record that was audited.
-	Job     *api.Job `json:"-"`
-	Verdict Verdict  `json:"verdict"`
+	Job *api.Job `json:"-"`
+	// Details are those that its request names, if it names any and they hold.
+	Details *api.Details `json:"-"`
+	Verdict Verdict      `json:"verdict"`
 	// Established says that the counts are shown to be the sum of the
 	// acknowledged ballots, on nobody's word. Only a full audit can show that.
 	Established bool    `json:"established"`

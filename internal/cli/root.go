@@ -14,6 +14,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/cli/auditcmd"
 	"github.com/quorumglass/quorumglass/internal/cli/command"
+	"github.com/quorumglass/quorumglass/internal/cli/electioncmd"
 	"github.com/quorumglass/quorumglass/internal/cli/nodecmd"
 	"github.com/quorumglass/quorumglass/internal/cli/pollcmd"
 	"github.com/quorumglass/quorumglass/internal/cli/votecmd"
@@ -128,7 +129,7 @@ func newRoot() *cobra.Command {
 	}
 	root.PersistentFlags().String(command.ConfigFlag, "", "read settings from this `file`")
 	addSection(root, "Try it:", demoCommand(), devnetCommand())
-	addSection(root, "Run a poll:", pollcmd.ConsoleCommand(), pollcmd.RollCommand(), pollcmd.PollCommand(), pollcmd.SigninCommand(), pollcmd.ResultsCommand(), pollcmd.CountCommand(), pollcmd.OddsCommand())
+	addSection(root, "Run a poll:", pollcmd.ConsoleCommand(), pollcmd.RollCommand(), pollcmd.PollCommand(), electioncmd.Command(), pollcmd.SigninCommand(), pollcmd.ResultsCommand(), pollcmd.CountCommand(), pollcmd.OddsCommand())
 	addSection(root, "Vote:", votecmd.VoteCommand(), votecmd.ReceiptCommand(), votecmd.BallotCommand())
 	addSection(root, "Audit:", auditcmd.AuditCommand(), auditcmd.ExportCommand(), auditcmd.CheckpointCommand())
 	addSection(root, "Keys and money:", genesisCommand(), keyCommand(), balanceCommand(), transferCommand())

@@ -24,6 +24,10 @@ type reportRow struct {
 
 // WriteReport writes a result as one HTML document, for printing.
 func WriteReport(w io.Writer, result *observing.Result) error {
+	return writeHTML(w, "poll", reportOf(result))
+}
+
+func writeHTML(w io.Writer, name string, data any) error {
 	report, err := template.New("").Funcs(template.FuncMap{
 		"headline": QuestionResult.headline,
 		"label":    groupResult.label,
@@ -34,15 +38,19 @@ func WriteReport(w io.Writer, result *observing.Result) error {
 	if err != nil {
 		return err
 	}
+	return report.ExecuteTemplate(w, name, data)
+}
+
+func reportOf(result *observing.Result) map[string]any {
 	v, job := New(result), result.Job
 	var shutOut strings.Builder
 	v.WriteShutOut(&shutOut)
-	return report.Execute(w, map[string]any{
+	return map[string]any{
 		"Result": v, "Spec": job.Spec(), "ShutOut": shutOut.String(), "Revoked": job.GetFinal().GetRoll().GetRevoked(),
 		"Turnout":  fmt.Sprintf("%.1f%%", 100*float64(v.Ballots)/float64(max(v.Voters, 1))),
 		"Weighing": weighing(v.Ballots, v.Weight), "Quorum": v.QuorumNote(),
-		"Closed": display.LocalTime(display.LedgerTime(job.ClosesMs())), "Moves": v.Moves.Sentences(),
-	})
+		"Closed": display.LocalTime(display.LedgerTime(job.ClosesMs())), "Moves": v.Moves.Sentences(), "For": DescribeElectorate(job.Spec()),
+	}
 }
 
 func (q QuestionResult) reportRows() (rows []reportRow) {

@@ -31,7 +31,15 @@ type resultRow struct {
 }
 
 func (v Result) WriteCSV(w io.Writer) error {
-	var sheet resultSheet
+	sheet := v.sheet()
+	return organiser.WriteCSV(w, append([][]string{csvHeadings(sheet.labels)}, sheet.cells(sheet.labels)...))
+}
+
+func csvHeadings(labels []string) []string {
+	return slices.Concat(csvHeader, labels, []string{"ballots", "weight"})
+}
+
+func (v Result) sheet() (sheet resultSheet) {
 	sheet.addGroup(groupResult{Ballots: v.Ballots, Weight: v.Weight, Questions: v.Questions})
 	for _, g := range v.Groups {
 		sheet.addGroup(g)
@@ -48,14 +56,18 @@ func (v Result) WriteCSV(w io.Writer) error {
 	} else if v.Full {
 		sheet.addColumn("warning", seal.Doubt)
 	}
-	rows := [][]string{slices.Concat(csvHeader, sheet.labels, []string{"ballots", "weight"})}
-	for _, row := range sheet.rows {
-		for _, label := range sheet.labels {
+	return sheet
+}
+
+// cells has a column for each of these labels.
+func (s *resultSheet) cells(labels []string) (rows [][]string) {
+	for _, row := range s.rows {
+		for _, label := range labels {
 			row.cells = append(row.cells, row.labelled[label])
 		}
 		rows = append(rows, append(row.cells, row.turnout[:]...))
 	}
-	return organiser.WriteCSV(w, rows)
+	return rows
 }
 
 // addColumn is for what is true of the whole poll. A row of its own would be taken for an option.

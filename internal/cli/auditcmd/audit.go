@@ -62,7 +62,7 @@ members or keepers that signed for the missing ballots.`,
 			return command.Usagef("--receipt and --counted need the ballots, which --quick leaves out")
 		}
 		report, clear := s.Progress("Verifying ballots")
-		options := auditOptions(s, report)
+		options := Options(s, report)
 		if quick {
 			options.Depth = audit.Quick
 		}
@@ -77,7 +77,7 @@ members or keepers that signed for the missing ballots.`,
 				return err
 			}
 		}
-		outcome, err := runAudit(ctx, s, args[0], options)
+		outcome, err := Run(ctx, s, args[0], options)
 		clear()
 		if errors.Is(err, audit.ErrBadReceipt) {
 			return command.WithHint(command.CheckError{Err: err}, `this says nothing of the poll; "quorumglass receipt check" shows what a receipt is for`)
@@ -96,13 +96,14 @@ members or keepers that signed for the missing ballots.`,
 	})
 }
 
-// auditOptions wait for members only as long as a restart takes: a person can
+// Options wait for members only as long as a restart takes: a person can
 // run the command again.
-func auditOptions(s *command.Session, progress func(done, total int)) audit.Options {
+func Options(s *command.Session, progress func(done, total int)) audit.Options {
 	return audit.Options{Progress: progress, Timeout: s.Timeout, MemberWait: min(s.Timeout, command.QuietFor)}
 }
 
-func runAudit(ctx context.Context, s *command.Session, target string, options audit.Options) (*audit.Report, error) {
+// Run audits a poll, which is given by its number or its archive.
+func Run(ctx context.Context, s *command.Session, target string, options audit.Options) (*audit.Report, error) {
 	if id, err := command.ParsePoll(target); err == nil {
 		c, err := s.Connect()
 		if err != nil {
@@ -131,9 +132,16 @@ func AuditArchive(ctx context.Context, s *command.Session, target string, option
 
 // PrintAudit returns an error unless the verdict is OK.
 func PrintAudit(s *command.Session, report *audit.Report, quick bool) error {
-	if err := s.Print(auditView{resultview.Summarize(report.Job), report, quick}); err != nil {
-		return err
-	}
+	return cmp.Or(s.Print(View(report, quick)), Failure(report))
+}
+
+// View shows a report.
+func View(report *audit.Report, quick bool) command.View {
+	return auditView{resultview.Summarize(report.Job), report, quick}
+}
+
+// Failure is nil if the verdict is OK.
+func Failure(report *audit.Report) error {
 	switch report.Verdict {
 	case audit.Faulty:
 		var faults []string
@@ -320,7 +328,7 @@ func Export(ctx context.Context, s *command.Session, c *client.Client, id uint64
 	defer clear()
 	err = client.InOneEra(ctx, c, func() error {
 		return streamToNewFile(path, func(w io.Writer) (err error) {
-			unavailable, err = audit.Export(ctx, c, id, w, auditOptions(s, report))
+			unavailable, err = audit.Export(ctx, c, id, w, Options(s, report))
 			return err
 		})
 	})

@@ -30,7 +30,7 @@ func auditLog(ctx context.Context, s *command.Session) error {
 		return err
 	}
 	progress, clear := s.Progress("Reading the log")
-	report, err := audit.LogWith(ctx, c, auditOptions(s, progress))
+	report, err := audit.LogWith(ctx, c, Options(s, progress))
 	clear()
 	if err != nil {
 		return err

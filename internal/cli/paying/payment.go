@@ -61,6 +61,19 @@ func (f *Flags) Add(flags *pflag.FlagSet) {
 // Begin waits for any other run of the same command, and finds what an earlier one left.
 // What is asked begins with its kind, and must tell this payment from any other of the account.
 func Begin(ctx context.Context, s *command.Session, c *client.Client, key ed25519.PrivateKey, flags Flags, asked ...any) (*Payment, error) {
+	p, err := begin(ctx, s, c, key, flags, paymentSuffix, asked)
+	if err != nil {
+		return nil, err
+	}
+	if err := p.load(c); err != nil {
+		p.Unlock()
+		return nil, err
+	}
+	return p, nil
+}
+
+// begin finds and locks the file, and does not read it.
+func begin(ctx context.Context, s *command.Session, c *client.Client, key ed25519.PrivateKey, flags Flags, suffix string, asked []any) (*Payment, error) {
 	if flags.reference != "" {
 		asked = append(asked, flags.reference)
 	}
@@ -74,7 +87,7 @@ func Begin(ctx context.Context, s *command.Session, c *client.Client, key ed2551
 	if p.Kept {
 		prefix = p.keptPrefix
 	}
-	name, release := fmt.Sprintf("%s%.12x%s", prefix, sha256.Sum256(text), paymentSuffix), func() {}
+	name, release := fmt.Sprintf("%s%.12x%s", prefix, sha256.Sum256(text), suffix), func() {}
 	if p.Kept {
 		if release, err = p.claimReference(ctx, s, c, prefix, name, asked[0], flags); err != nil {
 			return nil, err
@@ -89,10 +102,6 @@ func Begin(ctx context.Context, s *command.Session, c *client.Client, key ed2551
 		unlock()
 		release()
 	})
-	if err := p.load(c); err != nil {
-		p.Unlock()
-		return nil, err
-	}
 	return p, nil
 }
 
@@ -257,12 +266,7 @@ func withMadePayment(ctx context.Context, s *command.Session, c *client.Client, 
 // Pay settles the saved write. Only if there is none, or the network has refused it for good, does it call sign.
 // It returns the number of the poll that the write made, if any.
 func (p *Payment) Pay(ctx context.Context, s *command.Session, c *client.Client, sign func() ([]byte, error)) (uint64, error) {
-	settle := func(ctx context.Context, write []byte) (uint64, error) {
-		ctx, cancel := s.Limit(ctx)
-		defer cancel()
-		return c.Settle(ctx, write)
-	}
-	poll, err := payment.Once(ctx, note{p}, settle, func() ([]byte, error) {
+	poll, err := payment.Once(ctx, note{p}, Settle(s, c), func() ([]byte, error) {
 		write, err := sign()
 		if err != nil {
 			return nil, err
@@ -276,6 +280,15 @@ func (p *Payment) Pay(ctx context.Context, s *command.Session, c *client.Client,
 		s.Note("An earlier run of this command had begun this, and it is paid only once.")
 	}
 	return poll, err
+}
+
+// Settle gives each write the session's timeout.
+func Settle(s *command.Session, c *client.Client) payment.Settle {
+	return func(ctx context.Context, write []byte) (uint64, error) {
+		ctx, cancel := s.Limit(ctx)
+		defer cancel()
+		return c.Settle(ctx, write)
+	}
 }
 
 func (p *Payment) warnOfOthers(s *command.Session) error {

@@ -56,6 +56,9 @@ func (p *Payment) checkNeverMade(ctx context.Context, s *command.Session, c *cli
 		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
+		if filepath.Ext(name) == launchSuffix {
+			return checkNeverLaunched(path, reference)
+		}
 		if err := withMadePayment(ctx, s, c, path, func(*api.Write) bool { return true }, refuse); err != nil {
 			return err
 		}

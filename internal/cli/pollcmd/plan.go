@@ -123,15 +123,18 @@ func underFlags(flags *pflag.FlagSet, load func() error) error {
 	return nil
 }
 
-func (p *pollFlags) load(path string) error {
+func (p *pollFlags) load(path string) error { return loadInto(p, p, path, "poll") }
+
+// loadInto reads the file of a poll or of an election, which is what has p.
+func loadInto[File any](file *File, p *pollFlags, path, kind string) error {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
 	hasRollFlag := p.Roll != ""
-	if err := p.decode(text); err != nil {
+	if err := decodeInto(file, text); err != nil {
 		if typeErr, ok := err.(*yaml.TypeError); ok {
-			return command.WithHint(command.Usagef("%s: %s", path, withoutGoTypes(typeErr.Errors[0])), `"quorumglass poll create --help" lists what the file may have`)
+			return command.WithHint(command.Usagef("%s: %s", path, withoutGoTypes(typeErr.Errors[0])), `"quorumglass %s create --help" lists what the file may have`, kind)
 		}
 		if errors.Is(err, io.EOF) {
 			return command.Usagef("%s is empty", path)
@@ -154,7 +157,7 @@ func checkOneRoll(here, beside string) error {
 	return command.WithHint(command.Usagef("the roll could be %s or %s", here, beside), "name it with --roll, or run this in the folder of the poll's file")
 }
 
-func (p *pollFlags) decode(text []byte) error {
+func decodeInto[File any](into *File, text []byte) error {
 	var tree yaml.Node
 	file := yaml.NewDecoder(bytes.NewReader(text))
 	if err := file.Decode(&tree); err != nil {
@@ -168,13 +171,13 @@ func (p *pollFlags) decode(text []byte) error {
 	if err := checkNotCut(&tree, ""); err != nil {
 		return err
 	}
-	if err := strict.Decode(new(pollFlags)); err != nil {
+	if err := strict.Decode(new(File)); err != nil {
 		return err
 	}
 	if err := keepAsWritten(&tree); err != nil {
 		return err
 	}
-	return tree.Decode(p)
+	return tree.Decode(into)
 }
 
 // slips are what editors and web pages put in a file, and YAML cannot parse.

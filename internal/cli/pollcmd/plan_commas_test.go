@@ -34,7 +34,7 @@ func TestAnOptionIsNotSplitAtItsThousands(t *testing.T) {
 		"\n      - $1,500\n      - 750": false,
 	} {
 		for _, key := range []string{"options", "labels"} {
-			err := new(pollFlags).decode([]byte("questions:\n  - " + key + ": " + list))
+			err := decodeInto(new(pollFlags), []byte("questions:\n  - "+key+": "+list))
 			if (err != nil) != isSplit || strings.Contains(fmt.Sprint(err), "split at its comma") != isSplit {
 				t.Errorf("%s: %s gives %v", key, list, err)
 			}
@@ -44,7 +44,7 @@ func TestAnOptionIsNotSplitAtItsThousands(t *testing.T) {
 
 func TestANumberInBracesIsNotSplitAtItsThousands(t *testing.T) {
 	for _, option := range []string{"{text: Pay $1,500}", "{text: Roof, cost: 1,500}"} {
-		if err := new(pollFlags).decode([]byte("questions:\n  - options: [" + option + "]")); !strings.Contains(fmt.Sprint(err), "split at its comma") {
+		if err := decodeInto(new(pollFlags), []byte("questions:\n  - options: ["+option+"]")); !strings.Contains(fmt.Sprint(err), "split at its comma") {
 			t.Errorf("%s gives %v", option, err)
 		}
 	}

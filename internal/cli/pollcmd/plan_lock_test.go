@@ -14,7 +14,7 @@ func TestAPollsFileAsksForALockAndItsCopyDoesToo(t *testing.T) {
 		text := []byte(poll + line)
 		for _, what := range []string{"file", "copy"} {
 			var file pollFlags
-			if err := file.decode(text); err != nil {
+			if err := decodeInto(&file, text); err != nil {
 				t.Fatal(err)
 			}
 			spec, err := file.Preview()
@@ -28,7 +28,7 @@ func TestAPollsFileAsksForALockAndItsCopyDoesToo(t *testing.T) {
 	}
 	// To pass over one of these would publish a result that was meant to be private.
 	for _, line := range []string{"lock: true", "locked: until Monday"} {
-		if new(pollFlags).decode([]byte(poll+line)) == nil {
+		if decodeInto(new(pollFlags), []byte(poll+line)) == nil {
 			t.Errorf("%q is taken", line)
 		}
 	}

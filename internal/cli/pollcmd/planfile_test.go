@@ -18,7 +18,7 @@ func TestAPollsFileWithManyKeysGetsOneComplaint(t *testing.T) {
 	}
 	repeated := strings.Repeat("title: a\n", 300)
 	for _, text := range []string{repeated, "title: a\n---\n" + repeated, distinct.String()} {
-		if err := new(pollFlags).decode([]byte(text)); err == nil || len(err.Error()) > 200 {
+		if err := decodeInto(new(pollFlags), []byte(text)); err == nil || len(err.Error()) > 200 {
 			t.Errorf("%.30q gave %.300v", text, err)
 		}
 	}
@@ -31,7 +31,7 @@ func TestAliasesOfALargeMappingAreRefusedUndecoded(t *testing.T) {
 		fmt.Fprintf(&text, "k%d: a, ", i)
 	}
 	text.WriteString("}" + strings.Repeat(", *q", 3000) + "]")
-	if err := new(pollFlags).decode([]byte(text.String())); err == nil || !strings.Contains(err.Error(), "its aliases repeat") {
+	if err := decodeInto(new(pollFlags), []byte(text.String())); err == nil || !strings.Contains(err.Error(), "its aliases repeat") {
 		t.Errorf("it gave %.300v", err)
 	}
 }
@@ -40,7 +40,7 @@ func FuzzPollsFile(f *testing.F) {
 	f.Add("title: Budget #2\nquestions:\n  - &q {text: Which?, options: [a, {text: b, cost: 010}]}\n  - <<: *q\n---\n")
 	f.Add("closes: 1h\nquestions:\n  - text: >\n      Adopt?\n    options: [For, Against]\n    categories: {parks: {}}\n")
 	f.Fuzz(func(t *testing.T, text string) {
-		if err := new(pollFlags).decode([]byte(text)); err != nil && len(err.Error()) > 1000*(len(text)+1) {
+		if err := decodeInto(new(pollFlags), []byte(text)); err != nil && len(err.Error()) > 1000*(len(text)+1) {
 			t.Errorf("%d bytes gave a complaint of %d", len(text), len(err.Error()))
 		}
 	})
@@ -64,7 +64,7 @@ func TestASlipInAPollsFileIsNamed(t *testing.T) {
 
 func TestAWordInAPollsFileMayHaveCapitals(t *testing.T) {
 	var p pollFlags
-	if err := p.decode([]byte("{tie-break: LOT, decimal-mark: Comma, hidden-rows: Skip, closes: 1h, questions: [{text: Sell, kind: Motion}]}")); err != nil {
+	if err := decodeInto(&p, []byte("{tie-break: LOT, decimal-mark: Comma, hidden-rows: Skip, closes: 1h, questions: [{text: Sell, kind: Motion}]}")); err != nil {
 		t.Fatal(err)
 	}
 	if spec, err := p.Preview(); !spec.GetTiesByLot() || p.DecimalMark != roll.Comma || p.HiddenRows != roll.Skip {

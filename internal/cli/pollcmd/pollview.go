@@ -32,6 +32,7 @@ type pollView struct {
 	Changes         uint32                `json:"changes,omitempty"`
 	HasLock         bool                  `json:"has_lock,omitempty"`
 	Roll            uint64                `json:"roll_id,omitempty"`
+	For             string                `json:"for,omitempty"`
 	Ended           time.Time             `json:"ended,omitzero"`
 	Deadline        time.Time             `json:"deadline,omitzero"`
 	Spare           uint32                `json:"spare"`
@@ -97,7 +98,9 @@ func newPollView(job *api.Job) pollView {
 	earliest, latest := spec.CloseRange()
 	v.Opens, v.EarliestClose, v.LatestClose = display.LedgerTime(spec.GetOpensMs()), display.LedgerTime(earliest), display.LedgerTime(latest)
 	v.Moves, v.Changes, v.Roll = organising.Moves(job), spec.GetChanges(), spec.GetRoll()
-	v.HasLock = spec.Locked()
+	if v.HasLock = spec.Locked(); spec.GetElectorate() != nil {
+		v.For = resultview.DescribeElectorate(spec)
+	}
 	if v.Opens.After(v.Opened) { // when it got its key is then of no interest
 		v.Opened = time.Time{}
 	}
@@ -173,6 +176,9 @@ func (v pollView) WriteText(w io.Writer) {
 		}
 		if v.Roll != 0 {
 			fmt.Fprintf(w, "Roll\tstanding roll %d\n", v.Roll)
+		}
+		if v.For != "" {
+			fmt.Fprintf(w, "Only for\t%s\n", v.For)
 		}
 		fmt.Fprintf(w, "Ballots\t%d of %d, weighing %s; it takes %d to decrypt\n", v.Ballots, v.Voters, v.Weight, v.MinBallots)
 		fmt.Fprintf(w, "Spare\t%s\n", display.Count(v.Spare, "voter number"))

@@ -25,7 +25,14 @@ type quoteView struct {
 }
 
 func newQuoteView(ctx context.Context, c *client.Client, quote *organising.Quote, voters organising.Size) (v quoteView, err error) {
-	v = quoteView{Fee: quote.Fee, Charge: quote.Charge, Total: quote.Total()}
+	v = describeQuote(quote, voters)
+	v.ForExtension, err = organising.New(c).PriceOfExtension(ctx, quote)
+	return v, err
+}
+
+// describeQuote leaves out what takes another quote to know.
+func describeQuote(quote *organising.Quote, voters organising.Size) quoteView {
+	v := quoteView{Fee: quote.Fee, Charge: quote.Charge, Total: quote.Total()}
 	v.Terms = append(plan.Terms(quote.Spec, voters), plan.Term{Name: "Voters", Text: fmt.Sprint(voters.Voters)})
 	if opens := quote.Spec.GetOpensMs(); opens != 0 {
 		v.Terms = append(v.Terms, plan.Term{Name: "Opens", Text: display.LocalTime(display.LedgerTime(opens))})
@@ -34,16 +41,19 @@ func newQuoteView(ctx context.Context, c *client.Client, quote *organising.Quote
 	if _, latest := quote.Spec.CloseRange(); latest > quote.Spec.GetClosesMs() {
 		v.LatestClose = display.LedgerTime(latest)
 	}
-	v.ForExtension, err = organising.New(c).PriceOfExtension(ctx, quote)
-	return v, err
+	return v
 }
 
-func (v quoteView) WriteText(w io.Writer) {
+func writeTerms(w io.Writer, terms []plan.Term) {
 	display.Table(w, func(w io.Writer) {
-		for _, term := range v.Terms {
+		for _, term := range terms {
 			fmt.Fprintf(w, "%s\t%s\n", term.Name, display.Plain(term.Text))
 		}
 	})
+}
+
+func (v quoteView) WriteText(w io.Writer) {
+	writeTerms(w, v.Terms)
 	fmt.Fprintf(w, "This poll costs %d: a fee of %d, which comes back if it fails, and a charge of %d, which does not.\n", v.Total, v.Fee, v.Charge)
 	if !v.LatestClose.IsZero() {
 		fmt.Fprintf(w, "It can be extended until %s (--latest-close), which accounts for %d of that.\n", display.LocalTime(v.LatestClose), v.ForExtension)

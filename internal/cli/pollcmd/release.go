@@ -72,37 +72,45 @@ retention there is nothing to save: name your archive with --output, and it gets
 		if err != nil {
 			return err
 		}
-		checking, cancel := s.Limit(ctx)
-		defer cancel()
-		job, err := organising.New(c).CheckReleasable(checking, key, id)
+		archive, err := Release(ctx, s, c, key, id, path)
 		if err != nil {
 			return err
 		}
-		v := releasedView{Poll: id}
-		if !client.Outlived(c.Genesis(), job) { // or else there is nothing left to save
-			v.Archive = cmp.Or(path, fmt.Sprintf("poll-%d-locked.zip", id))
-			if err := keepArchive(ctx, s, c, key, job, v.Archive); err != nil {
-				return err
-			}
-		}
-		releasing, cancel := s.LimitStall(ctx)
-		defer cancel()
-		if err := organising.New(c).Release(releasing, key, id); err != nil {
-			return err
-		}
-		if v.Archive == "" && path != "" && command.CheckAbsent(path) != nil {
-			if err := keepArchive(ctx, s, c, key, job, path); err != nil {
-				return command.WithHint(err, "the result is released all the same")
-			}
-			if err := organiser.AddRelease(ctx, c, path); err != nil {
-				return command.WithHint(err, "the result is released, and %s is unchanged", path)
-			}
-			s.Note("%s now has the release.", path)
-		} else if v.Archive == "" && path != "" {
-			s.Warn("no archive has the release: %s is not there, and it is too late to save one", path)
-		}
-		return s.Print(v)
+		return s.Print(releasedView{id, archive})
 	})
+}
+
+// Release saves an archive first, at path or else under the poll's number, and returns its name. It saves none after the retention.
+func Release(ctx context.Context, s *command.Session, c *client.Client, key ed25519.PrivateKey, id uint64, path string) (archive string, _ error) {
+	checking, cancel := s.Limit(ctx)
+	defer cancel()
+	job, err := organising.New(c).CheckReleasable(checking, key, id)
+	if err != nil {
+		return "", err
+	}
+	if !client.Outlived(c.Genesis(), job) { // or else there is nothing left to save
+		archive = cmp.Or(path, fmt.Sprintf("poll-%d-locked.zip", id))
+		if err := keepArchive(ctx, s, c, key, job, archive); err != nil {
+			return "", err
+		}
+	}
+	releasing, cancel := s.LimitStall(ctx)
+	defer cancel()
+	if err := organising.New(c).Release(releasing, key, id); err != nil {
+		return "", err
+	}
+	if archive == "" && path != "" && command.CheckAbsent(path) != nil {
+		if err := keepArchive(ctx, s, c, key, job, path); err != nil {
+			return "", command.WithHint(err, "the result is released all the same")
+		}
+		if err := organiser.AddRelease(ctx, c, path); err != nil {
+			return "", command.WithHint(err, "the result is released, and %s is unchanged", path)
+		}
+		s.Note("%s now has the release.", path)
+	} else if archive == "" && path != "" {
+		s.Warn("no archive has the release: %s is not there, and it is too late to save one", path)
+	}
+	return archive, nil
 }
 
 // keepArchive saves the ballots and proofs, which may be near the end of their retention. An earlier run's file will do, if it opens.

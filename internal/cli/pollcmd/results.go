@@ -49,10 +49,7 @@ so, and checks only the log. A locked result needs its organiser's --key.`,
 		if err != nil {
 			return err
 		}
-		result, err := fetchResult(ctx, s, c, id, wait)
-		if locked, ok := errors.AsType[*observing.LockedError](err); ok {
-			result, err = openLocked(ctx, s, c, locked)
-		}
+		result, err := ReadResult(ctx, s, c, id, wait)
 		if err != nil {
 			return err
 		}
@@ -64,12 +61,21 @@ so, and checks only the log. A locked result needs its organiser's --key.`,
 			return printBLT(v, s, result)
 		}
 		if asCSV {
-			warnBesideFile(v, s)
+			WarnBesideFile(v, s)
 			return v.WriteCSV(s.Out)
 		}
 		v.Locked = result.Private
 		return s.Print(v)
 	})
+}
+
+// ReadResult also opens a locked one, with its organiser's key.
+func ReadResult(ctx context.Context, s *command.Session, c *client.Client, id uint64, wait bool) (*observing.Result, error) {
+	result, err := fetchResult(ctx, s, c, id, wait)
+	if locked, ok := errors.AsType[*observing.LockedError](err); ok {
+		return openLocked(ctx, s, c, locked)
+	}
+	return result, err
 }
 
 func fetchResult(ctx context.Context, s *command.Session, c *client.Client, id uint64, wait bool) (*observing.Result, error) {
@@ -87,8 +93,8 @@ func fetchResult(ctx context.Context, s *command.Session, c *client.Client, id u
 	return result, err
 }
 
-// warnBesideFile says on standard error what the text would have said of how far to trust the figures.
-func warnBesideFile(v resultview.Result, s *command.Session) {
+// WarnBesideFile says on standard error what the text would have said of how far to trust the figures.
+func WarnBesideFile(v resultview.Result, s *command.Session) {
 	signers := "members " + resultview.MemberNumbers(v.Signers)
 	if v.Boxed {
 		signers = "the keepers' boxes"
@@ -110,7 +116,7 @@ func printBLT(v resultview.Result, s *command.Session, result *observing.Result)
 	} else if err != nil {
 		return err
 	}
-	warnBesideFile(v, s)
+	WarnBesideFile(v, s)
 	if slices.ContainsFunc(v.Questions, func(q resultview.QuestionResult) bool { return q.Stages != nil && q.ByLot }) {
 		s.Warn("a tie was broken by lot; to count as the poll did, give --lot %x", result.Job.GetDrawn().GetBeacon().GetSignature())
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	counting "github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/display"
+	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/resultview"
@@ -30,7 +31,7 @@ type rollSource struct {
 	EmailColumn    string        `yaml:"email-column,omitempty"`
 	NameColumn     string        `yaml:"name-column,omitempty"`
 	WeightColumn   string        `yaml:"weight-column,omitempty"`
-	GroupColumns   columnList    `yaml:"group-column,omitempty"`
+	GroupColumns   plan.Names    `yaml:"group-column,omitempty"`
 	RoundWeights   uint8         `yaml:"round-weights,omitempty"`
 	WeightDecimals optionalCount `yaml:"weight-decimals,omitempty"`
 	NoHeader       bool          `yaml:"no-header,omitempty"`
@@ -42,16 +43,6 @@ type rollSource struct {
 	first roll.Columns
 	// roundsAnew says that RoundWeights was given, even if as 0.
 	roundsAnew bool
-}
-
-// A columnList is written in a file as a list, or as its one column.
-type columnList []string
-
-func (c *columnList) UnmarshalYAML(decode func(any) error) error {
-	if *c = make(columnList, 1); decode(&(*c)[0]) == nil {
-		return nil
-	}
-	return decode((*[]string)(c))
 }
 
 func (r *rollSource) addFlags(flags *pflag.FlagSet) {

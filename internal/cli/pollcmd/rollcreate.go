@@ -151,20 +151,29 @@ func (rc *rollCreation) sign(ctx context.Context, s *command.Session, payer ed25
 	return organising.New(rc.client).SignRoll(ctx, payer, write, nonce)
 }
 
+// enrol writes a paid roll's register, and leaves it open unless it fails.
+func (rc *rollCreation) enrol(ctx context.Context, s *command.Session, id uint64) (standingRegister, error) {
+	register, err := rc.issuer.openStanding(ctx, s, id, organiser.RegisterConfig{Client: rc.client, Dir: filepath.Dir(rc.issuer.path), MayBeNew: true})
+	if err != nil {
+		return register, err
+	}
+	rc.written.Title = cmp.Or(rc.written.Title, rc.written.Organiser, fmt.Sprint("Roll ", id))
+	if err = register.explain(register.StartStanding(register.made, rc.members, rc.written)); err == nil {
+		err = register.KeepColumns(rc.sample.read)
+	}
+	if err != nil {
+		register.Close()
+	}
+	return register, err
+}
+
 // deliver writes a paid roll's register, and its passes unless they may have been replaced since.
 func (rc *rollCreation) deliver(ctx context.Context, s *command.Session, id uint64) error {
-	register, err := rc.issuer.openStanding(ctx, s, id, organiser.RegisterConfig{Client: rc.client, Dir: filepath.Dir(rc.issuer.path), MayBeNew: true})
+	register, err := rc.enrol(ctx, s, id)
 	if err != nil {
 		return err
 	}
 	defer register.Close()
-	rc.written.Title = cmp.Or(rc.written.Title, rc.written.Organiser, fmt.Sprint("Roll ", id))
-	if err := register.StartStanding(register.made, rc.members, rc.written); err != nil {
-		return register.explain(err)
-	}
-	if err := register.KeepColumns(rc.sample.read); err != nil {
-		return err
-	}
 	v := createdRollView{Roll: id, Members: rc.members.Size, Register: register.File, sample: rc.sample}
 	if rc.restore == 0 {
 		v.File = cmp.Or(rc.issuer.path, fmt.Sprintf("roll-%d-credentials.csv", id))

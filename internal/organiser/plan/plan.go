@@ -55,6 +55,9 @@ type Poll struct {
 	// Unweighted counts each member of a standing roll once, and Ungrouped gives no results by its groups.
 	Unweighted bool `yaml:"-" json:"unweighted,omitempty"`
 	Ungrouped  bool `yaml:"-" json:"ungrouped,omitempty"`
+
+	// now is the moment from which its times count. Zero is the present.
+	now time.Time
 }
 
 // ByLot breaks ties from the beacon of the poll's draw.
@@ -130,7 +133,7 @@ func (p *Poll) sized(size organising.Size, spare uint32, decimals count.Decimals
 		DecryptWindowMs: p.DecryptWindow.Milliseconds(),
 		Fee:             p.Fee,
 	}
-	if err := p.setTimes(spec, time.Now()); err != nil {
+	if err := p.setTimes(spec, cmp.Or(p.now, time.Now())); err != nil {
 		return nil, err
 	}
 	if spec.Quorum, err = p.quorum(size.Weight, decimals); err != nil {

@@ -18,6 +18,19 @@ type Electorate struct {
 
 // SpecOn is [Poll.Spec] for a standing roll.
 func (p *Poll) SpecOn(e Electorate) (*api.JobSpec, error) {
+	var used []uint32
+	if !p.Ungrouped {
+		used = Dividing(e.Roll.Breakdowns)
+	}
+	spec, err := p.specOn(e, used)
+	if voters := e.Crowds.Size().Voters; voters < spec.GetMinBallots() {
+		return nil, fmt.Errorf("the poll could only fail: it needs %d ballots, and the roll's members number %d", spec.MinBallots, voters)
+	}
+	return spec, err
+}
+
+// specOn gives results by the breakdowns that are used.
+func (p *Poll) specOn(e Electorate, used []uint32) (*api.JobSpec, error) {
 	size := e.Crowds.Size()
 	if p.Unweighted {
 		size.Weight, e.Decimals = uint64(size.Voters), 0
@@ -28,15 +41,9 @@ func (p *Poll) SpecOn(e Electorate) (*api.JobSpec, error) {
 		return nil, err
 	}
 	spec.MinBallots = organising.WithDefaults(new(client.Genesis), spec).MinBallots // while the spec still has the roll's size
-	if size.Voters < spec.MinBallots {
-		return nil, fmt.Errorf("the poll could only fail: it needs %d ballots, and the roll's members number %d", spec.MinBallots, size.Voters)
-	}
 	spec.Roll, spec.RollRevision, spec.RollSize, spec.Registrar = e.Roll.Id, e.Roll.Revision, 0, e.Roll.Registrar
 	spec.Breakdowns, spec.WeightDecimals, spec.Unweighted = e.Roll.Breakdowns, uint32(e.Decimals), p.Unweighted
-	if !p.Ungrouped {
-		spec.UsedBreakdowns = Dividing(spec.Breakdowns)
-	}
-	if spec.UsedBreakdowns == nil {
+	if spec.UsedBreakdowns = used; used == nil {
 		spec.GroupMinimum, spec.CellMinimum = 0, 0
 	}
 	return spec, checkRanked(spec, size)

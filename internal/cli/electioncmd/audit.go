@@ -1,0 +1,220 @@
+package electioncmd
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/audit"
+	"github.com/quorumglass/quorumglass/internal/cli/auditcmd"
+	"github.com/quorumglass/quorumglass/internal/cli/command"
+	"github.com/quorumglass/quorumglass/internal/display"
+	"github.com/quorumglass/quorumglass/internal/net/client/election"
+	"github.com/quorumglass/quorumglass/internal/resultview"
+	"github.com/quorumglass/quorumglass/internal/sys/durable"
+)
+
+func exportCommand() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "export ELECTION",
+		Short: "Save every contest's archive in one folder",
+		Long: `Save every contest's archive in one folder, which "election audit" takes. If it is cut
+short, run it again: it saves those that the folder lacks, and replaces none.`,
+	}
+	cmd.Flags().StringVarP(&dir, "output", "o", "", "the `folder` (default election-N)")
+	return onElection(cmd, func(ctx context.Context, r run) error {
+		v := exportView{ElectionName: resultview.NameOf(r.Election), Files: []string{}}
+		v.Folder = cmp.Or(dir, fmt.Sprint("election-", v.Number))
+		if err := durable.MkdirAll(v.Folder); err != nil {
+			return err
+		}
+		failure := election.EachPoll(ctx, r.Contests, 1, func(ctx context.Context, _ int, job *api.Job) error {
+			path := filepath.Join(v.Folder, fmt.Sprintf("poll-%d.zip", job.Id))
+			if command.CheckAbsent(path) != nil {
+				v.Kept = append(v.Kept, path)
+				return nil
+			}
+			unavailable, err := auditcmd.Export(ctx, r.Session, r.client, job.Id, path)
+			if err != nil {
+				return err
+			}
+			if v.Files = append(v.Files, path); len(unavailable) > 0 {
+				return command.WithHint(api.Refuse(api.Reason_REASON_UNAVAILABLE, "%s lacks %s", path, display.Count(len(unavailable), "part")),
+					"keep it, and export again to another folder when more of the network is up")
+			}
+			return nil
+		})
+		return cmp.Or(failure, r.Print(v))
+	})
+}
+
+type exportView struct {
+	resultview.ElectionName
+	Folder string   `json:"folder"`
+	Files  []string `json:"files"`
+	// Kept were there already, and were not looked at.
+	Kept []string `json:"kept,omitempty"`
+}
+
+func (v exportView) WriteText(w io.Writer) {
+	fmt.Fprintf(w, "Saved %d of the election's %s in %s", len(v.Files), display.Count(len(v.Polls), "archive"), v.Folder)
+	if len(v.Kept) > 0 {
+		fmt.Fprintf(w, ", and left %d that were there", len(v.Kept))
+	}
+	fmt.Fprintf(w, ". Check them with: quorumglass election audit %s\n", v.Folder)
+}
+
+func auditCommand() *cobra.Command {
+	var quick, unlock bool
+	cmd := &cobra.Command{
+		Use:   "audit ELECTION|FOLDER",
+		Short: "Audit every contest, live or from a folder of archives",
+		Long: `Do "quorumglass audit" for every contest. It also checks that the polls are one whole
+election, and that no voter number was counted in two contests that share no member.
+
+It exits with 0 if all holds, 6 if it finds a fault, and 4 if it lacks something.`,
+		Args: cobra.ExactArgs(1),
+	}
+	// These are as for a poll's audit, and are off for the same reasons.
+	cmd.Flags().BoolVar(&quick, "quick", false, "take the sums on trust, and fetch no dealings or ballots")
+	cmd.Flags().BoolVar(&unlock, "unlock", false, "open locked results with their organiser's --key")
+	return command.User(cmd, func(ctx context.Context, s *command.Session, args []string) (err error) {
+		options := auditcmd.Options(s, nil)
+		if quick {
+			options.Depth = audit.Quick
+		}
+		if unlock {
+			if options.Organiser, err = s.Key(); err != nil {
+				return err
+			}
+		}
+		targets, err := targetsIn(ctx, s, args[0])
+		if err != nil {
+			return err
+		}
+		var reports []*audit.Report
+		for _, target := range targets {
+			report, err := auditcmd.Run(ctx, s, target, options)
+			if err != nil {
+				return fmt.Errorf("%s: %w", target, err)
+			}
+			reports = append(reports, report)
+		}
+		v, failure := judge(reports, quick)
+		return cmp.Or(s.Print(v), failure)
+	})
+}
+
+// targetsIn returns the numbers of an election's polls, or the archives in a folder.
+func targetsIn(ctx context.Context, s *command.Session, named string) (targets []string, _ error) {
+	if _, notANumber := command.ParsePoll(named); notANumber == nil {
+		r, err := find(ctx, s, named)
+		if err != nil {
+			return nil, err
+		}
+		for _, poll := range slices.DeleteFunc(r.Polls(), func(poll uint64) bool { return poll == 0 }) {
+			targets = append(targets, fmt.Sprint(poll))
+		}
+		return targets, nil
+	}
+	entries, err := os.ReadDir(named)
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) == ".zip" {
+			targets = append(targets, filepath.Join(named, entry.Name()))
+		}
+	}
+	if len(targets) == 0 {
+		return nil, command.WithHint(cmp.Or(err, command.Usagef("%s has no archive", named)), `give the number of one of its polls, or a folder from "election export"`)
+	}
+	return targets, nil
+}
+
+type auditView struct {
+	resultview.ElectionName
+	Verdict audit.Verdict `json:"verdict"`
+	// Established says that every contest's result is.
+	Established bool `json:"established"`
+	// Findings are of the election as a whole.
+	Findings []string       `json:"findings"`
+	Contests []command.View `json:"contests"`
+}
+
+// judge returns an error unless the verdict is OK.
+func judge(reports []*audit.Report, quick bool) (v auditView, _ error) {
+	var faults, lacks []error
+	var e *election.Election
+	for _, report := range reports {
+		e = cmp.Or(e, election.Of(report.Job, report.Details))
+	}
+	v.Established, v.Findings = true, []string{}
+	find := func(err error) {
+		v.Findings, faults = append(v.Findings, display.Plain(err.Error())), append(faults, command.CheckError{Err: err})
+	}
+	counted := map[uint64][]uint32{}
+	for _, report := range reports {
+		id := report.Job.GetId()
+		counted[id], report.Counted = report.Counted, nil
+		v.Contests, v.Established = append(v.Contests, auditcmd.View(report, quick)), v.Established && report.Established
+		switch err := auditcmd.Failure(report); {
+		case command.Is[command.CheckError](err):
+			faults = append(faults, fmt.Errorf("poll %d: %w", id, err))
+		case err != nil:
+			lacks = append(lacks, fmt.Errorf("poll %d: %w", id, err))
+		case e == nil:
+			find(election.NoElectionError{Poll: id})
+		}
+		if e == nil {
+			continue
+		}
+		if isPart, err := e.Add(report.Job, report.Details); err != nil {
+			find(err)
+		} else if !isPart && report.Verdict == audit.OK {
+			find(fmt.Errorf("poll %d is not part of %q", id, e.Title))
+		}
+	}
+	if e != nil {
+		v.ElectionName = resultview.NameOf(e)
+		for _, contest := range e.Contests {
+			if contest.Job == nil {
+				lacks = append(lacks, api.Refuse(api.Reason_REASON_UNAVAILABLE, "there is no poll here for the contest %q", contest.Title))
+				v.Findings = append(v.Findings, fmt.Sprintf("the contest %q is missing", display.Plain(contest.Title)))
+			}
+		}
+		for _, err := range e.CountedTwice(counted) {
+			find(err)
+		}
+	}
+	if v.Verdict = audit.OK; len(faults) > 0 {
+		v.Verdict = audit.Faulty
+	} else if len(lacks) > 0 {
+		v.Verdict = audit.Unavailable
+	}
+	v.Established = v.Established && v.Verdict == audit.OK
+	return v, cmp.Or(append(faults, lacks...)...)
+}
+
+func (v auditView) WriteText(w io.Writer) {
+	for _, contest := range v.Contests {
+		contest.WriteText(w)
+		fmt.Fprintln(w)
+	}
+	for _, finding := range v.Findings {
+		fmt.Fprintf(w, "Of the whole election: %s.\n", finding)
+	}
+	switch {
+	case v.Established:
+		fmt.Fprintf(w, "The election passes. The result of each of its %s is established.\n", display.Count(len(v.Polls), "contest"))
+	case v.Verdict == audit.OK:
+		fmt.Fprintln(w, "No fault was found in the election, but not every contest's result is established: see above.")
+	default:
+		fmt.Fprintln(w, "The election is not established.")
+	}
+}
