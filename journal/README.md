@@ -205,6 +205,7 @@ before this repository and is not in it.
 | [changing-a-roll](changing-a-roll.md) | changes of many writes, a lost register, and who a poll's voters were |
 | [one-core-for-rolls](one-core-for-rolls.md) | one planner for both kinds of roll, one owner of the SQL, and one way to pay |
 | [standing-rolls](standing-rolls.md) | a roll in the organiser's store, stale copies, and ten million members |
+| [election-of-contests](election-of-contests.md) | launching many polls once, finding them again, one ballot for a member, and moves between constituencies |
 | [a-meetings-pages](a-meetings-pages.md) | how 500 open pages learn of a motion, and which poll a link means |
 | [changing-a-vote](changing-a-vote.md) | the change code, the parent ballot, and why a repeat undoes nothing |
 | [locked-results](locked-results.md) | a release that comes after a record is final |
