@@ -18,6 +18,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Shares were put off in a rush that was no overload](shares-put-off-without-an-overload.md)
 - [An election takes the key window of a late draw](election-after-a-late-draw.md)
 - [Replicas that stop applying can have the members of a short window blamed](lag-blames-a-short-window.md)
+- [A lying box beside a dead one has live members named](lying-box-shows-false-service.md)
 - [Four waits at gateways and boxes](waits-at-gateways-and-boxes.md)
 - [What liars can still do, and other leads that now have tests](what-liars-can-still-do.md)
 - [Settings that an open wide poll forbids are reported as unsettled](refused-settings-called-unsettled.md)

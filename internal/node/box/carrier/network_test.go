@@ -129,7 +129,12 @@ func (l liar) StoreWork(_ context.Context, request *api.StoreWorkRequest) (*api.
 	return &api.StoreWorkResponse{Verdicts: slices.Repeat([]api.Reason{api.Reason_REASON_BAD_PROOF}, len(request.Pieces))}, nil
 }
 
-func (n *network) replaceCarrier(with liar) {
+type fakeBox interface {
+	apiconnect.WorkServiceHandler
+	apiconnect.BoxServiceHandler
+}
+
+func (n *network) replaceCarrier(with fakeBox) {
 	n.carrier.Kill()
 	mux := http.NewServeMux()
 	mux.Handle(apiconnect.NewWorkServiceHandler(with, rpc.HandlerOptions()))
