@@ -6,6 +6,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -102,13 +103,31 @@ func (d *desk) dueProbes(shards []genesis.Shard, sells bool) (due []uint32, seal
 	return due, sealIsLate
 }
 
-func (d *desk) probed(shard uint32, works bool) {
+// probed takes a failure that the ledger shared for no news, unless a seal waits. No poll can be sold
+// while the ledger is away, and the report would only have the first ones refused once both are back.
+func (d *desk) probed(shard uint32, works, ledgerAnswered bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	s := d.shard(shard)
-	if s.probing, s.silent = false, !works; works {
-		s.workedAt = time.Now()
+	if s.probing = false; works {
+		s.silent, s.workedAt = false, time.Now()
+	} else if ledgerAnswered || d.core.FirstCloseIn(shard) <= d.nowMs() {
+		s.silent = true
 	}
+}
+
+// probe also tries the ledger, in the middle third of its time, which any outage of both that fails it must cover.
+func (p *Path) probe(ctx context.Context, shard uint32) {
+	ofLedger, cancel := context.WithTimeout(ctx, 2*intake.W/3)
+	defer cancel()
+	var ledgerAnswered atomic.Bool
+	control := time.AfterFunc(intake.W/3, func() {
+		_, err := p.env.keepers().Ledger.Status(ofLedger)
+		ledgerAnswered.Store(err == nil)
+	})
+	defer control.Stop()
+	works := p.bundler.InReach(ctx, shard)
+	p.desk.probed(shard, works, ledgerAnswered.Load())
 }
 
 func (p *Path) probeShards(ctx context.Context) {
@@ -116,7 +135,7 @@ func (p *Path) probeShards(ctx context.Context) {
 		sells := p.env.edition.isAtLeast(genesis.FifthEdition) && p.polls.ofNetwork()
 		due, sealIsLate := p.desk.dueProbes(p.polls.latest().AllShards(), sells)
 		for _, shard := range due {
-			go func() { p.desk.probed(shard, p.bundler.InReach(ctx, shard)) }()
+			go p.probe(ctx, shard)
 		}
 		if sealIsLate {
 			p.probeSigners(ctx)

@@ -54,6 +54,24 @@ func TestNoPollIsSoldIntoAShardThatIsOut(t *testing.T) {
 	}
 }
 
+// The only box is inside the replica, so the gateways lose both together.
+func TestAPollIsSoldAsSoonAsTheKeepersAreBack(t *testing.T) {
+	for outage := 4 * time.Second; outage < 12*time.Second; outage += 900 * time.Millisecond {
+		bubble.Run(t, bubble.Config{}, func(t *testing.T, n *bubble.Network) {
+			time.Sleep(time.Second)
+			n.Replicas[0].Cut()
+			time.Sleep(outage)
+			n.Replicas[0].Heal()
+			for range 10 {
+				if _, err := organising.New(n.Client).Quote(n.Context(), n.Spec(time.Hour)); err != nil {
+					t.Fatalf("after an outage of %v: %v", outage, err)
+				}
+				time.Sleep(200 * time.Millisecond)
+			}
+		})
+	}
+}
+
 // Before edition 5 the rules would refuse every beat that named the crowd, and the gateways would seem absent.
 func TestBeatsNameACrowdOnceTheEditionHasBegun(t *testing.T) {
 	const voters = 60
