@@ -197,7 +197,10 @@ func (h *harbour) replacedLink(t *testing.T) {
 func (h *harbour) result(t *testing.T) {
 	for _, kind := range []string{"polls", "results"} {
 		page := h.browser.open(t, desktop, fmt.Sprintf("%s/%s/%d", h.gateway, kind, h.poll.Job.Id))
-		page.await("#shut-out", h.GatewayURLs()[1])
+		page.await("#shut-out", "One gateway was out near the close while the others served")
+		if kind == "polls" {
+			wantAll(t, page.text("main"), h.GatewayURLs()[1])
+		}
 		wantAll(t, page.text(".filters"), "Everyone17Age: Young9Age: Old8Bank: North9Bank: South8")
 		page.click("#verify")
 		page.await("#verdict .good", "")

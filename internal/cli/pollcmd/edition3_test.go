@@ -37,9 +37,12 @@ func TestAPollOfVersion3FromCreateToResults(t *testing.T) {
 
 	dead, live := s.Network.GatewayURLs()[0], " --gateway "+s.Network.GatewayURLs()[1]
 	s.Network.Gateways[0].Kill()
-	s.Says("results 1 --wait"+live, "2 of 3 voted", dead, "Group North")
-	s.Says("results 1 --csv"+live, "keepers' boxes", dead)
-	s.Says("results 1 --html"+live, dead)
+	const warning = "One gateway was out near the close while the others served"
+	s.Says("results 1 --wait"+live, "2 of 3 voted", warning, "Group North")
+	s.Says("results 1 --csv"+live, "keepers' boxes", warning)
+	s.Says("results 1 --html"+live, warning)
+	s.Says("results 1 --json"+live, dead)
+	s.Says("audit 1"+live, warning, dead)
 }
 
 func TestARollOfTenNeverRunsOutOfPasses(t *testing.T) {

@@ -95,7 +95,7 @@ test("an app creates a poll, and a pass that it issues votes", async () => {
   assert.equal((await network.poll(created.id)).isWeighted, true);
   const { pass, link } = (await organiser.poll(created.id)).issue(32, { weight: 2 ** 39, group: "y" });
   assert.equal(link, `${gateway}/vote#${pass}`);
-  const onRoll = JSON.parse(genesis).edition === 4 && { roll: created.id, generation: 0 };
+  const onRoll = JSON.parse(genesis).edition >= 4 && { roll: created.id, generation: 0 };
   assert.deepEqual(readPass(pass), { poll: created.id, serial: 32, weight: 2 ** 39, group: 1, ...onRoll });
   const ballot = await (await network.open(created.id)).makeBallot(pass, [[2], []]);
   assert.equal((await network.cast(ballot.seal())).fingerprint, ballot.fingerprint);
