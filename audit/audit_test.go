@@ -440,9 +440,10 @@ func (f *fixture) testBallotsLost(t *testing.T) {
 	if job.Edition < genesis.FifthEdition {
 		counts = must(observing.New(f.client).Result(t.Context(), f.id)).Counts
 	} else {
-		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 		defer cancel()
-		if result, err := observing.New(f.client).Result(ctx, f.id); api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE {
+		result, err := observing.New(f.client).ResultUnlessAway(ctx, nil, f.id)
+		if _, isAway := errors.AsType[observing.ProofsAwayError](err); !isAway || api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE {
 			t.Errorf("with no proof left, the result is %v, %v", result, err)
 		}
 	}

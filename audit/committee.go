@@ -116,7 +116,7 @@ func (e *examination) slice(c *check, member uint32, dealings [][]byte) ([]byte,
 	}
 	slice, err := e.job.Crypto.Params().SumSlice(dealings, int(member))
 	if err != nil {
-		c.cannot("member %d's slice of the dealings could not be had", member)
+		c.cannot("slice %d of the dealings could not be had", member)
 	}
 	return slice, err == nil
 }

@@ -941,7 +941,7 @@ None of these changes has had a second reader.
 - The audit's standing poll replaces voter 0's pass after their changes, since edition 5 refuses them otherwise. The old order is now forged, and must pass in edition 4 and fail in 5.
 - The audit's forged logs are padded to 256 leaves, so that none has a real checkpoint's size by chance. That case [has its own test](bugs/fork-called-a-bad-receipt.md).
 - The audit's poll with a false sum has 60 s to decrypt and not 12, and the boxes start again first, since its shares need them.
-- `TestALiveAudit/ballots_lost` is **weaker in edition 5**. With every box wiped the export lacks dealings and proofs too, and the result must be `Unavailable`, with the right counts in the log. Edition 4 is held as before.
+- `TestALiveAudit/ballots_lost` is **weaker in edition 5**. With every box wiped the export lacks dealings and proofs too, and the result must be `Unavailable`, with the right counts in the log. Edition 4 is held as before. **Second reading:** it is weaker because the product is. It could not tell lost proofs from any answer that took 2 s, so it now requires the error that names the boxes.
 - The simulation's stand-ins are pinned to edition 4.
 - The lab's checker is stricter in edition 5 about when a seal is due, and who holds work. It is looser in four ways, each of them a new rule: the key window needs the shard's quorum; a crowd that the log shows puts the last moment off; a poll may warn that it was full if it refused a ballot as `OverWeight`; and a request's own draw window replaces the network's.
 
@@ -980,3 +980,5 @@ None of these changes has had a second reader.
   Each forgery is still made. New are the same with overheard words, under the true statement, and attested by k. Its control takes Q boxes in place of k replicas. The attested path of edition 4 is now left to the ledger's own tests.
 - A liar's mask shows its lies a member's calls to the box inside it, as it did those to the replica. No assertion changed, and each control still gets through.
 - In the raid `junk`, a store of nothing but ones is refused as `Ineligible`, and not `NotAllowed`: its voter number is that of a dealing or a share. The case "no such poll" still meets the check of the gateway.
+- `lostballots.txtar` holds the quick checks to their words before the boxes are wiped, and not after, since in edition 5 the proofs go too. Afterwards `results` and a quick audit must end by themselves, with code 4, and the first must name the boxes.
+- `TestAPollOfVersion3FromCreateToResults` and the browser's `TestEdition3/Result` require the warning of one gateway that was out, where they required its URL. That must now be in the JSON, the audit and the explorer's seal. The module's test expects a roll in a pass from edition 4 on.

@@ -114,7 +114,7 @@ func (d *Desk) hasLateNote(ctx context.Context, c *client.Client, p *Poll) bool 
 func (d *Desk) saveResult(ctx context.Context, c *client.Client, key ed25519.PrivateKey, p *Poll) error {
 	ctx, cancel := client.WithStallTimeout(ctx, longPatience)
 	defer cancel()
-	result, err := observing.New(c).ResultFor(ctx, key, p.Number)
+	result, err := observing.New(c).ResultUnlessAway(ctx, key, p.Number)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/organiser/post"
 	"github.com/quorumglass/quorumglass/internal/organiser/problem"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
@@ -44,6 +45,7 @@ func Explain(err error) string {
 	rows, isRoll := errors.AsType[roll.Problems](err)
 	refusal, isRefusal := errors.AsType[*api.Refusal](err)
 	clock, isClock := errors.AsType[*client.ClockError](err)
+	away, isAway := errors.AsType[observing.ProofsAwayError](err)
 	_, isUnsettled := errors.AsType[*client.UnsettledError](err)
 	switch {
 	case isProblem:
@@ -54,6 +56,8 @@ func Explain(err error) string {
 		return sentence(rows[0].String()) + " " + sentence(rows[0].Fix)
 	case isClock:
 		return sentence(clock.Error())
+	case isAway:
+		return sentence(away.Sentence()) + " The console keeps trying. If this lasts, tell whoever runs the network."
 	case isUnsettled && errors.Is(err, client.ErrFork):
 		return forked + " So this may or may not have been done; nothing is paid twice."
 	case errors.Is(err, client.ErrFork):

@@ -11,6 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/store"
 	"github.com/quorumglass/quorumglass/internal/protocol/seal"
@@ -145,6 +146,9 @@ func Judge(err error) verdict {
 		if signs := failed.ShutOut(); signs.Possible() {
 			v.ShutOut = &signs
 		}
+	case Is[observing.ProofsAwayError](err):
+		v.Code, v.Reason = ExitUnavailable, reason.Name()
+		v.Hint = "try again later, or audit an archive of the poll; if the proofs are lost, the result can be read without them once the network's retention has ended"
 	case errors.Is(err, client.ErrNoWitness):
 		v.Code, v.Reason = ExitUnavailable, reason.Name()
 		v.Hint = "try again when a second gateway is up; or give --gateway only one, if you trust it"

@@ -35,7 +35,7 @@ func openLocked(ctx context.Context, s *command.Session, c *client.Client, locke
 	}
 	ctx, cancel := s.LimitStall(ctx)
 	defer cancel()
-	result, err := observing.New(c).ResultFor(ctx, key, id)
+	result, err := observing.New(c).ResultUnlessAway(ctx, key, id)
 	if locked, still := errors.AsType[*observing.LockedError](err); still && locked.Lost {
 		return nil, command.WithHint(locked, `the network dropped what opens it before it was wholly upgraded to version 3.1; you can still read an archive, with "quorumglass audit --unlock"`)
 	} else if still {

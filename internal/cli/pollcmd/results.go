@@ -79,14 +79,16 @@ func ReadResult(ctx context.Context, s *command.Session, c *client.Client, id ui
 }
 
 func fetchResult(ctx context.Context, s *command.Session, c *client.Client, id uint64, wait bool) (*observing.Result, error) {
+	reader := observing.New(c)
 	if wait {
-		observer := observing.New(c).NewObserver()
+		reader.OnProofsAway = func(away observing.ProofsAwayError) { s.Warn("%s; waiting for them", away.Sentence()) }
+		observer := reader.NewObserver()
 		defer observer.Close()
 		return observer.Await(ctx, id)
 	}
 	ctx, cancel := s.LimitStall(ctx)
 	defer cancel()
-	result, err := observing.New(c).Result(ctx, id)
+	result, err := reader.ResultUnlessAway(ctx, nil, id)
 	if api.ReasonOf(err) == api.Reason_REASON_TOO_EARLY {
 		err = command.WithHint(err, "add --wait to wait for it")
 	}

@@ -27,10 +27,12 @@ func (r relay) GetBlobs(ctx context.Context, request *api.GetBlobsRequest) (*api
 		return &api.GetBlobsResponse{Blobs: blobs}, err
 	}
 	return inTurn(ctx, func() (*api.GetBlobsResponse, error) {
-		if response := fromBoxes(ctx, r.gateway, request.Job, 1, read); response != nil {
+		response, unanswered := fromBoxes(ctx, r.gateway, request.Job, 1, read)
+		if response != nil {
 			return response, nil
 		}
-		return passProved(ctx, r.gateway, r.relayed.GetBlobs, request, judgeBlobs)
+		response, err := passProved(ctx, r.gateway, r.relayed.GetBlobs, request, judgeBlobs)
+		return response, explained(err, unanswered)
 	})
 }
 
@@ -40,30 +42,43 @@ func (r relay) GetSlices(ctx context.Context, request *api.GetSlicesRequest) (*a
 		return shard.Slices(ctx, job, request, r.genesis.Signers)
 	}
 	return inTurn(ctx, func() (*api.GetSlicesResponse, error) {
-		if response := fromBoxes(ctx, r.gateway, request.Job, r.genesis.Signers, read); response != nil {
+		response, unanswered := fromBoxes(ctx, r.gateway, request.Job, r.genesis.Signers, read)
+		if response != nil {
 			return response, nil
 		}
-		return passAgreed(ctx, r.gateway, r.relayed.GetSlices, request, func(slices *api.GetSlicesResponse) string { return keyOf(slices) })
+		response, err := passAgreed(ctx, r.gateway, r.relayed.GetSlices, request, func(slices *api.GetSlicesResponse) string { return keyOf(slices) })
+		return response, explained(err, unanswered)
 	})
 }
 
-// fromBoxes returns nil unless a poll's shard gives an answer, for which it needs so many boxes.
-func fromBoxes[Response any](ctx context.Context, g *gateway, id uint64, boxes int, read func(context.Context, *api.Job, *boxclient.Shard) (*Response, error)) *Response {
+// fromBoxes returns nil unless a poll's shard gives an answer, for which it needs so many boxes. It returns the poll if they should have, and did not.
+func fromBoxes[Response any](ctx context.Context, g *gateway, id uint64, boxes int, read func(context.Context, *api.Job, *boxclient.Shard) (*Response, error)) (_ *Response, unanswered *api.Job) {
 	if id == 0 {
-		return nil
+		return nil, nil
 	}
 	ctx, cancel := hedge.WhileMoving(ctx, boxPatience)
 	defer cancel()
 	job, shard, err := g.path.ShardOf(ctx, id)
-	if err != nil || !hasWorkAtBoxes(job) || g.hasOutlived(job) || shard.Health.Lacks(boxes) {
-		return nil
+	if err != nil || !hasWorkAtBoxes(job) || g.hasOutlived(job) {
+		return nil, nil
+	}
+	if shard.Health.Lacks(boxes) {
+		return nil, job
 	}
 	limit.Work(ctx, (boxes-1)*limit.PerRequest)
 	response, err := read(charging(ctx), job, shard)
 	if err != nil {
-		return nil
+		return nil, job
 	}
-	return response
+	return response, nil
+}
+
+// explained names the boxes as the cause, where the replicas only fail to agree on an answer.
+func explained(err error, unanswered *api.Job) error {
+	if unanswered == nil || api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE {
+		return err
+	}
+	return api.Refuse(api.Reason_REASON_UNAVAILABLE, "the ballot boxes of shard %d keep this part of poll %d, and too few of them give it", unanswered.Requested.Shard, unanswered.Id)
 }
 
 func hasWorkAtBoxes(job *api.Job) bool {

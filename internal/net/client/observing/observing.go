@@ -4,7 +4,11 @@ package observing
 import "github.com/quorumglass/quorumglass/internal/net/client"
 
 // A Client reads results. It is safe for concurrent use, and keeps nothing: an [Observer] does.
-type Client struct{ *client.Client }
+type Client struct {
+	*client.Client
+	// OnProofsAway, if set, is told once for each result that goes on waiting for its proofs.
+	OnProofsAway func(ProofsAwayError)
+}
 
 // New returns a reader of results that reaches the network through c.
-func New(c *client.Client) *Client { return &Client{c} }
+func New(c *client.Client) *Client { return &Client{Client: c} }

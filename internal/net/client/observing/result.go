@@ -94,12 +94,17 @@ func (c *Client) Result(ctx context.Context, id uint64) (*Result, error) {
 
 // ResultFor is [Client.Result], but also opens a locked result if the key is its organiser's.
 func (c *Client) ResultFor(ctx context.Context, key ed25519.PrivateKey, id uint64) (*Result, error) {
+	absence := c.newAbsence()
 	ended, err := client.Ask(ctx, c.Client, client.Question[ending]{
 		First:    id,
 		Patience: client.BulkPatience,
 		Large:    true,
 		Present:  true,
-		Put:      func(ctx context.Context, g *client.Gateway) (ending, error) { return c.resultFrom(ctx, g, id) },
+		Put: func(ctx context.Context, g *client.Gateway) (ending, error) {
+			ended, err := c.resultFrom(ctx, g, id)
+			absence.note(g, ended.job, err)
+			return ended, err
+		},
 	})
 	if api.ReasonOf(err) == api.Reason_REASON_GONE {
 		return c.loggedResult(ctx, key, id, err)
@@ -210,6 +215,7 @@ func (c *Client) ShutOut(ctx context.Context, job *api.Job) (ShutOut, error) {
 
 // resultFrom takes everything from one gateway. The log does not name the
 // slices, so a share that fails may be the fault of whoever supplied them.
+// If only those or the proofs cannot be had, the record comes with the error.
 func (c *Client) resultFrom(ctx context.Context, g *client.Gateway, id uint64) (ending, error) {
 	job, err := c.JobFrom(ctx, g, &api.GetJobRequest{Id: id, WithTotal: true, AtLeast: api.Stage_STAGE_COMPLETE})
 	switch {
@@ -227,11 +233,11 @@ func (c *Client) resultFrom(ctx context.Context, g *client.Gateway, id uint64) (
 	}
 	check, err := client.PrepareFrom(ctx, g, job.Job, members)
 	if err != nil {
-		return ending{}, err
+		return ending{job: job.Record}, err
 	}
 	proofs, err := client.ProofsFrom(ctx, g, id, check, shares)
 	if err != nil {
-		return ending{}, err
+		return ending{job: job.Record}, err
 	}
 	if err := client.VerifyShares(check, job.Answer.GetTotal(), job.Record.GetClosed().GetWithheld(), proofs); err != nil {
 		return ending{}, client.FalseAnswer(err)
