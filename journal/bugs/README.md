@@ -847,6 +847,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [One member could keep the others' work out, and have them named](refused-work-holds-the-last-turn.md)
 - [A box that was handed over during an upload crashed](leaver-dies-of-a-late-upload.md)
 - [A locked poll of the largest size got no key, and all its members were named](largest-locked-dealing-does-not-fit.md)
+- [A handover took a box of version 3.1 for level, though it had no dealings](old-box-is-level-without-work.md)
 - [A limit of twelve million in cents was refused](cost-above-a-billion.md)
 - [A replica that was upgraded late gave up a sound database](sound-folder-taken-for-misapplied.md)
 - [`found alone` let one machine of three expose a wide poll](found-alone-allowed-wide-polls.md)

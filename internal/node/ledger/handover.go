@@ -188,6 +188,8 @@ func (s *succession) boxLevel(shard *boxclient.Shard, listed genesis.Shard) erro
 	switch charters := s.node.state.Summary().Era.Leaves; {
 	case err != nil:
 		return err
+	case s.node.workIsAtBoxes() && own.LatestEdition < genesis.FifthEdition:
+		return errors.New("its version keeps no dealings or shares; upgrade it")
 	case !own.Level && !own.Lost:
 		return fmt.Errorf("it is catching up, and knows of %d ballots that it lacks", own.Missing)
 	case len(charters) > 0 && own.LogRead <= slices.Max(charters):

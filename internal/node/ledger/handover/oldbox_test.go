@@ -2,7 +2,9 @@ package handover_test
 
 import (
 	"context"
+	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/handover"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 )
@@ -73,5 +76,35 @@ func startAnOldBox(t *testing.T, before func(n *bubble.Network, wantAfter func(t
 func TestAnEditionDoesNotWaitLongForABoxThatIsDown(t *testing.T) {
 	upgradedButForItsBox(t, func(_ *testing.T, _ *bubble.Network, wantAfter func(time.Duration, uint32)) {
 		wantAfter(time.Minute, rules.FourthEdition) // edition 5 does wait, since nothing works in it without Q boxes
+	})
+}
+
+// A boxOf31 reads every leaf, passes over the dealings and shares that it owes, and calls itself level.
+type boxOf31 struct {
+	apiconnect.UnimplementedBoxServiceHandler
+}
+
+func (boxOf31) GetBoxStatus(context.Context, *api.GetBoxStatusRequest) (*api.GetBoxStatusResponse, error) {
+	return &api.GetBoxStatusResponse{Keeper: 1, Level: true, LogRead: math.MaxInt64, LatestEdition: rules.FourthEdition}, nil
+}
+
+func TestAHandoverDoesNotTakeABoxThatKeepsNoWorkForLevel(t *testing.T) {
+	t.Parallel()
+	bubble.Run(t, bubble.Config{Replicas: 3, Shards: 1}, func(t *testing.T, n *bubble.Network) {
+		n.Request(n.Spec(time.Hour))
+		h := n.PrepareHandover(1)
+		h.Begin()
+		n.Boxes[0].Kill()
+		_, handler := apiconnect.NewBoxServiceHandler(boxOf31{}, rpc.HandlerOptions())
+		server := transport.NewServer(handler, must(n.Boxes[0].Identity()))
+		defer server.Close()
+		go server.ServeTLS(must(n.Boxes[0].Host.Listen(h.To.Shards[0].Boxes[0].Address)), "", "")
+		time.Sleep(30 * time.Second)
+		if _, err := handover.Level(n.Context(), h.Dialer, h.To); err == nil || !strings.Contains(err.Error(), "upgrade it") {
+			t.Errorf("with a newcomer's box of version 3.1, the leavers would be told %v", err)
+		}
+		server.Close()
+		start(n.Boxes[0])
+		h.Finish()
 	})
 }
