@@ -65,14 +65,14 @@ func (c *checker) deadlines(p *Poll) {
 	if job.Keyed != nil {
 		window = p.Close
 	}
-	// Once a poll has its key, a quorum is also Q boxes of its shard.
-	nodes := c.replicasIn(window-seenWithin, until)
-	if job.Keyed != nil {
+	// Once a poll has its key, a quorum is also Q boxes of its shard. From edition 5 that holds from its draw.
+	nodes, needsBoxes := c.replicasIn(window-seenWithin, until), job.Keyed != nil || (job.Drawn != nil && c.editionAt(until) >= 5)
+	if needsBoxes {
 		nodes = c.keepersNodes(p)
 	}
 	hasQ := func(at int64, serves func(string) bool) bool {
 		t := c.termAt(at)
-		return count(t.Replicas, serves) >= t.Signers && (job.Keyed == nil || count(t.boxesOf(p), serves) >= t.Signers)
+		return count(t.Replicas, serves) >= t.Signers && (!needsBoxes || count(t.boxesOf(p), serves) >= t.Signers)
 	}
 	quorum := func(at int64) bool { return c.quorum(at) && hasQ(at, func(n string) bool { return c.sure(n, at) }) }
 	quorate, lacksBallots := c.during(window, until, quorum), job.Closed == nil && c.lostBoxes(p, until)

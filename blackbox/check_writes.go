@@ -31,15 +31,19 @@ func (c *checker) request(p *Poll) {
 	}
 }
 
-// lastMoment is the latest that a poll can be made, by the edition that was in force at an instant.
-func (c *checker) lastMoment(p *Poll, at int64) int64 {
+func (c *checker) editionAt(at int64) int {
 	edition := c.Edition
 	for _, e := range c.events {
 		if next := e.GetEdition(); next != nil && next.TimeMs < at {
 			edition = int(next.Number)
 		}
 	}
-	if edition >= 2 {
+	return edition
+}
+
+// lastMoment is the latest that a poll can be made, by the edition that was in force at an instant.
+func (c *checker) lastMoment(p *Poll, at int64) int64 {
+	if c.editionAt(at) >= 2 {
 		return p.firstClose() - minWindow
 	}
 	return p.Close - 1

@@ -60,6 +60,9 @@ var whom = map[string]func(*strike) []*node{
 	"box":       func(s *strike) []*node { return s.boxesOf(1) },
 	"boxes":     func(s *strike) []*node { return s.boxesOf(s.roster().Signers - 1) }, // as many as may lose their disks
 	"shard":     func(s *strike) []*node { return s.boxesOf(len(s.replicas())) },
+	"home":      func(s *strike) []*node { return s.homeOf(s.job()) },
+	"shares":    (*strike).carrierOfShares,
+	"dealings":  (*strike).carrierOfDealings,
 	"whale":     func(s *strike) []*node { return s.operators[:1] },
 	"all":       func(s *strike) []*node { return s.all },
 }
@@ -237,6 +240,7 @@ var menus = map[string]string{
 	"floods":    "flood-gateway flood-gateways flood-leader flood-ledger",
 	"changes":   "contest-leader contest-ledger contest-gateway contest-gateways contest-committee contest-follower",
 	"boxes":     "kill-box stop-box term-box restart-shard stop-shard kill-shard stutter-box flap-box cut-box hide-box isolate-box flaky-shard",
+	"carriers":  "kill-shares stop-shares wipe-shares isolate-shares kill-dealings stop-dealings wipe-dealings isolate-dealings stop-home cut-home full-home flaky-home",
 	"boxdisks":  "wipe-boxes old-boxes flip-boxes chop-boxes rot-box wipeflap-box full-box full-shard",
 	"boxsyncs":  "power-shard power-box hang-box hang-shard eio-box eio-shard power-shard+power-ledger",
 	"handovers": "retire-leader retire-follower lose-leader lose-follower fumble-leader fumble-follower grow-leader",

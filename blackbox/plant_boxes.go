@@ -92,6 +92,15 @@ var boxLies = []lie{
 		timeOut(h, p, 0)
 		p.Job.Closed, p.Job.Final.Failure = nil, api.Failure_FAILURE_LEDGER_UNAVAILABLE
 	}},
+	{"members blamed for a key while their shard was dead", "wrong reason", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		missKey(h, p, 5, h.Signers-1, api.Failure_FAILURE_KEYGEN_TIMEOUT)
+	}},
+	{"no key, with Q boxes live", "members live", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		missKey(h, p, 5, h.Signers, api.Failure_FAILURE_LEDGER_UNAVAILABLE)
+	}},
+	{"no key for lack of boxes, before edition 5", "members live", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		missKey(h, p, 4, 0, api.Failure_FAILURE_LEDGER_UNAVAILABLE)
+	}},
 	{"members blamed for a lack of ballots", "who take no ballots", func(h *History, p *Poll, c *Cast, t *Transfer) {
 		p.Job.Stage, p.Job.Final.Failure = api.Stage_STAGE_FAILED, api.Failure_FAILURE_COMMITTEE_UNREACHABLE
 	}},
@@ -145,6 +154,20 @@ func addTicket(h *History, p *Poll, c *Cast, outcome string) *Cast {
 	lost := &Cast{Job: p.ID, Serial: 9999, Path: "client", First: c.First, Sent: p.Close - 100, Done: p.Close + 200, Tickets: []Word{{c.First, "", p.Close - 90}}, Outcome: outcome}
 	h.Casts = append(h.Casts, lost)
 	return lost
+}
+
+// missKey fails a poll at the end of its key window. Its boxes ran apart, and only so many were live.
+func missKey(h *History, p *Poll, edition, live int, reason api.Failure) {
+	h.Spans, h.Edition, h.Shards = nil, edition, [][]string{nil}
+	for i, replica := range h.Replicas {
+		h.Shards[0] = append(h.Shards[0], "box of "+replica)
+		if i >= live {
+			h.Spans = append(h.Spans, &Span{h.Shards[0][i], "dead", 0, forever})
+		}
+	}
+	job := p.Job
+	job.Stage, job.Dealings, job.Keyed, job.Sealed = api.Stage_STAGE_FAILED, nil, nil, nil
+	job.Final.Failure, job.Final.TimeMs = reason, job.Drawn.TimeMs+p.KeyWin
 }
 
 // addRow adds another ballot of a voter who has been counted.

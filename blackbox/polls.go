@@ -36,6 +36,8 @@ var questions = []*api.Question{
 	{Text: "number", Kind: api.Question_KIND_NUMBER, Max: 9},
 }
 
+const keyedInFault = "keyed-in-fault"
+
 var groups = []string{"north", "south", "west"}
 
 func pick[T any](rng *rand.Rand, from ...T) T { return from[rng.IntN(len(from))] }
@@ -63,7 +65,7 @@ func plans(rng *rand.Rand) (all []*plan) {
 		add(r, "target", 14000+rng.Int64N(10000), 100)
 		add(r, pick(rng, "plain", "plain", "plain", "empty"), 12000+rng.Int64N(25000), pick[int64](rng, 2, 10, 40, 40, 100))
 		// This one is requested about the previous close, so that its key is made under that round's fault.
-		add(r, "keyed-in-fault", period.Milliseconds()+rng.Int64N(600)-300, 20)
+		add(r, keyedInFault, period.Milliseconds()+rng.Int64N(600)-300, 20)
 		add(r, pick(rng, "cancel-at-close", "cancel-at-ballot", "capped"), 15000, 12)
 		if *withMeeting {
 			add(r, motion, period.Milliseconds()+rng.Int64N(3000), 30)
