@@ -982,3 +982,9 @@ None of these changes has had a second reader.
 - In the raid `junk`, a store of nothing but ones is refused as `Ineligible`, and not `NotAllowed`: its voter number is that of a dealing or a share. The case "no such poll" still meets the check of the gateway.
 - `lostballots.txtar` holds the quick checks to their words before the boxes are wiped, and not after, since in edition 5 the proofs go too. Afterwards `results` and a quick audit must end by themselves, with code 4, and the first must name the boxes.
 - `TestAPollOfVersion3FromCreateToResults` and the browser's `TestEdition3/Result` require the warning of one gateway that was out, where they required its URL. That must now be in the JSON, the audit and the explorer's seal. The module's test expects a roll in a pass from edition 4 on.
+
+
+## The twelfth outside check
+
+- `ledger.TestAReplicaPassesOnOnlyTheTrueWork` wanted `Unavailable` for a sum while two boxes of three lied. It now wants the true sum then, and `Unavailable` while all three lie.
+- The outside check counts a poll's shard in its key window from edition 5, as the promises do. That was changed before any run had failed by it. It excuses a key that had under Q boxes, and no longer lets members be named for one. Three planted lies hold it to both.

@@ -115,6 +115,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 ## Mended
 
+- [No result could be read while two boxes of four were lost](result-needed-q-boxes.md)
 - [One padded command could give replicas of 3.1 and of 4 different states](padded-command-parts-the-builds.md)
 - [A receipt that proved a fork was called a bad receipt](fork-called-a-bad-receipt.md)
 - [The first polls after an outage were refused](first-poll-after-an-outage.md)

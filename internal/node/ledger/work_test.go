@@ -129,26 +129,31 @@ func TestAReplicaPassesOnOnlyTheTrueWork(t *testing.T) {
 		}))
 	}
 
+	var proved []byte
 	for liar := range uint32(3) {
 		lies(liar + 1)
 		got := must(only(c.world, int(liar), c.client.GetBlobs, blobs)).Blobs
 		if !slices.EqualFunc(got, blobs.Hashes, func(blob, hash []byte) bool { return bytes.Equal(hashOf(blob), hash) }) {
 			t.Errorf("while box %d lies, the blobs are wrong", liar+1)
 		}
-		proved := must(records.ProvedSlice(p.crypto.Params(), p.job.Keyed, 3, must(only(c.world, int(liar), c.client.GetSlices, dealt)).Dealt))
+		proved = must(records.ProvedSlice(p.crypto.Params(), p.job.Keyed, 3, must(only(c.world, int(liar), c.client.GetSlices, dealt)).Dealt))
 		if sum := must(only(c.world, int(liar), c.client.GetSlices, summed)).Slices; !bytes.Equal(sum[0], proved) {
 			t.Errorf("while box %d lies, the sum is wrong", liar+1)
 		}
 	}
 
-	lies(1, 2)
-	_, err := c.client.GetSlices(hedge.Pin(c.ctx, 0), summed)
-	wantRefusal(t, "a sum that no two boxes agree on", err, api.Reason_REASON_UNAVAILABLE)
 	lies(1, 2, 3)
+	_, err := c.client.GetSlices(hedge.Pin(c.ctx, 0), summed)
+	wantRefusal(t, "a sum that no two boxes agree on, of false dealings", err, api.Reason_REASON_UNAVAILABLE)
 	_, err = c.client.GetSlices(hedge.Pin(c.ctx, 0), dealt)
 	wantRefusal(t, "false slices", err, api.Reason_REASON_UNAVAILABLE)
 	_, err = c.client.GetBlobs(hedge.Pin(c.ctx, 0), blobs)
 	wantRefusal(t, "false dealings", err, api.Reason_REASON_UNAVAILABLE)
+
+	lies(1, 2)
+	if sum := must(only(c.world, 0, c.client.GetSlices, summed)).Slices; !bytes.Equal(sum[0], proved) {
+		t.Error("while no two boxes agree, the sum is wrong")
+	}
 }
 
 func TestTheRetentionReleasesNothingForWorkAtTheBoxes(t *testing.T) {

@@ -153,14 +153,19 @@ func (s *Service) GetSlices(ctx context.Context, request *api.GetSlicesRequest) 
 	if err := cmp.Or(verify.CheckSlicesRequest(record, request), err); err != nil {
 		return nil, err
 	}
-	var response *api.GetSlicesResponse
-	if atBoxes && len(request.Members) > 0 {
-		response, err = s.shards.Slices(ctx, record, request)
-	} else {
-		response, err = s.verifier.AnswerSlices(ctx, record, request, cost.OfDealings)
-	}
+	response, err := s.slices(ctx, record, request, atBoxes)
 	if err != nil {
 		return nil, replica.Named(err)
 	}
 	return response, limit.Reserve(ctx, proto.Size(response))
+}
+
+// slices adds the dealings up here if Q boxes do not give the same sum, since Q − 1 may be lost. Any one box can give them, and their hashes prove them.
+func (s *Service) slices(ctx context.Context, record *api.Job, request *api.GetSlicesRequest, atBoxes bool) (*api.GetSlicesResponse, error) {
+	if atBoxes && len(request.Members) > 0 {
+		if response, err := s.shards.Slices(ctx, record, request); err == nil || request.Dealt || ctx.Err() != nil {
+			return response, err
+		}
+	}
+	return s.verifier.AnswerSlices(ctx, record, request, cost.OfDealings)
 }

@@ -18,6 +18,8 @@ const (
 	readsAtOnce = 16
 	// readStall is how long a reading may get no further.
 	readStall = 20 * time.Second
+	// sumStall is shorter, since a replica can add the dealings up itself.
+	sumStall = 3 * time.Second
 )
 
 // A Link is safe for concurrent use. The job records given to it must be the ledger's own.
@@ -44,26 +46,30 @@ func (l *Link) Shard(number uint32) (*boxclient.Shard, error) {
 
 // Blobs returns some of the dealings and share proofs that the log has for a job, checked against their hashes.
 func (l *Link) Blobs(ctx context.Context, job *api.Job, hashes [][]byte) ([][]byte, error) {
-	return read(ctx, l, job, func(ctx context.Context, shard *boxclient.Shard) ([][]byte, error) {
+	return read(ctx, l, job, readStall, func(ctx context.Context, shard *boxclient.Shard) ([][]byte, error) {
 		return shard.Blobs(ctx, job.Id, hashes)
 	})
 }
 
 // Slices answers a good question about a keyed job.
 func (l *Link) Slices(ctx context.Context, job *api.Job, request *api.GetSlicesRequest) (*api.GetSlicesResponse, error) {
-	return read(ctx, l, job, func(ctx context.Context, shard *boxclient.Shard) (*api.GetSlicesResponse, error) {
+	stall := sumStall
+	if request.Dealt {
+		stall = readStall
+	}
+	return read(ctx, l, job, stall, func(ctx context.Context, shard *boxclient.Shard) (*api.GetSlicesResponse, error) {
 		return shard.Slices(ctx, job, request, l.quorum)
 	})
 }
 
 // read asks in its caller's turn. The log says that the boxes have what is asked for, so no refusal of theirs lasts, but for its size.
-func read[T any](ctx context.Context, l *Link, job *api.Job, ask func(context.Context, *boxclient.Shard) (T, error)) (answer T, err error) {
+func read[T any](ctx context.Context, l *Link, job *api.Job, stall time.Duration, ask func(context.Context, *boxclient.Shard) (T, error)) (answer T, err error) {
 	number := job.Requested.Shard
 	shard, err := l.Shard(number)
 	if err != nil {
 		return answer, err
 	}
-	ctx, cancel := hedge.WhileMoving(ctx, readStall)
+	ctx, cancel := hedge.WhileMoving(ctx, stall)
 	defer cancel()
 	lane, _ := l.lanes.LoadOrStore(number, limit.NewLane(readsAtOnce))
 	leave, err := lane.(*limit.Lane).Enter(ctx)
