@@ -979,6 +979,8 @@ None of these changes has had a second reader.
 - The dishonest replica's act `key` asked honest replicas to attest dealings and shares. It now asks honest boxes to sign for them, and commits `Work`, so a forgery is refused as `BadCertificate` and not as `BadSignature`.
   Each forgery is still made. New are the same with overheard words, under the true statement, and attested by k. Its control takes Q boxes in place of k replicas. The attested path of edition 4 is now left to the ledger's own tests.
 - A liar's mask shows its lies a member's calls to the box inside it, as it did those to the replica. No assertion changed, and each control still gets through.
+- The dishonest members send four more forgeries, and two of their five true dealings and shares, straight to the boxes. The flood also stalls calls to a box under members' keys.
+- The upgrade trial can take other orders, and boxes apart. With its defaults it does what it did.
 - In the raid `junk`, a store of nothing but ones is refused as `Ineligible`, and not `NotAllowed`: its voter number is that of a dealing or a share. The case "no such poll" still meets the check of the gateway.
 - `lostballots.txtar` holds the quick checks to their words before the boxes are wiped, and not after, since in edition 5 the proofs go too. Afterwards `results` and a quick audit must end by themselves, with code 4, and the first must name the boxes.
 - `TestAPollOfVersion3FromCreateToResults` and the browser's `TestEdition3/Result` require the warning of one gateway that was out, where they required its URL. That must now be in the JSON, the audit and the explorer's seal. The module's test expects a roll in a pass from edition 4 on.

@@ -2,6 +2,8 @@ package rogue
 
 import (
 	"context"
+	"crypto/ed25519"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
@@ -28,6 +30,8 @@ type siege struct {
 	identity        []byte
 	requests        int
 	declared, sends int64
+	// member, if set, is the key under which it calls a box with work. A box gives members an allowance of their own.
+	member ed25519.PrivateKey
 }
 
 const besiegeAgain = 2 * time.Second
@@ -41,7 +45,10 @@ func Flood(profile string) *trial.Trial {
 	t.Workload.Network.Ledgers, t.Workload.Network.Gateways = 1, 1
 	var made, turnedAway atomic.Int64
 	t.Script.Play = func(ctx context.Context, scene *lab.Scene) error {
-		scene.Begin(workload.Kill, trial.Operators(scene, 1, rogues)...)
+		gang, err := newGang(t, scene)
+		if err != nil {
+			return err
+		}
 		var requests sync.WaitGroup
 		defer requests.Wait()
 		ctx, stop := context.WithDeadline(ctx, scene.Log.Time(scene.Plan.LastDeadline()))
@@ -52,7 +59,7 @@ func Flood(profile string) *trial.Trial {
 					loiter(ctx, net.IPv4(127, 66, 0, byte(1+rogue)), scene.Network.Ledgers[0].Address, &made, &turnedAway)
 				})
 			}
-			for _, s := range sieges(scene) {
+			for _, s := range sieges(scene, gang.identities[rogue]) {
 				client := s.client(net.IPv4(127, 66, 0, byte(1+rogue)))
 				defer client.CloseIdleConnections()
 				for range s.requests {
@@ -71,16 +78,17 @@ func Flood(profile string) *trial.Trial {
 	return t
 }
 
-func sieges(scene *lab.Scene) []siege {
+func sieges(scene *lab.Scene, member ed25519.PrivateKey) []siege {
 	ledger := scene.Network.Ledgers[0]
 	submit, gateway := "https://"+ledger.Address+apiconnect.LedgerServiceSubmitProcedure, scene.Network.GatewayURLs()[0]
 	all := []siege{
-		{submit, ledger.Identity, 900, 140 << 10, 139 << 10},
-		{submit, ledger.Identity, 200, 4 << 20, 0},
+		{submit, ledger.Identity, 900, 140 << 10, 139 << 10, nil},
+		{submit, ledger.Identity, 200, 4 << 20, 0, nil},
 		{url: gateway + apiconnect.LedgerServiceSubmitProcedure, requests: 900, declared: 1 << 10},
 		{url: gateway + rpc.CastPath, requests: 900, declared: 50 << 10},
 		{url: gateway + rpc.StubPath, requests: 900, declared: 300},
-		{"https://" + ledger.Address + apiconnect.BoxServiceStoreProcedure, ledger.Identity, 200, 140 << 10, 139 << 10},
+		{"https://" + ledger.Address + apiconnect.BoxServiceStoreProcedure, ledger.Identity, 200, 140 << 10, 139 << 10, nil},
+		{"https://" + ledger.Address + apiconnect.WorkServiceCarryProcedure, ledger.Identity, 200, 140 << 10, 139 << 10, member},
 	}
 	return all
 }
@@ -108,7 +116,7 @@ func loiter(ctx context.Context, from net.IP, address string, made, turnedAway *
 
 // client makes all of a siege's requests on one connection.
 func (s siege) client(from net.IP) *http.Client {
-	client := transport.Dialer{}.Client(s.identity)
+	client := transport.Dialer{Identity: s.member}.Client(s.identity)
 	t := client.Transport.(*http.Transport)
 	t.DialContext = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: from}}).DialContext
 	t.Protocols.SetUnencryptedHTTP2(true)
@@ -118,12 +126,17 @@ func (s siege) client(from net.IP) *http.Client {
 func (s siege) press(ctx context.Context, client *http.Client, made, turnedAway *atomic.Int64) {
 	for ctx.Err() == nil {
 		attempt, cancel := context.WithCancel(ctx)
-		request, err := http.NewRequestWithContext(attempt, http.MethodPost, s.url, &stalledBody{attempt, cancel, s.sends})
+		body := &stalledBody{ctx: attempt, cancel: cancel, left: s.sends}
+		request, err := http.NewRequestWithContext(attempt, http.MethodPost, s.url, body)
 		if err != nil {
 			panic(fmt.Sprintf("the lab's own address is malformed: %v", err))
 		}
 		request.ContentLength = s.declared
 		request.Header.Set("Content-Type", "application/proto")
+		if s.member != nil { // that call is a stream, whose messages have five bytes of flags and length first
+			request.Header.Set("Content-Type", "application/connect+proto")
+			body.head = binary.BigEndian.AppendUint32([]byte{0}, uint32(s.declared-5))
+		}
 		made.Add(1)
 		if response, err := client.Do(request); err == nil {
 			turnedAway.Add(1)
@@ -140,12 +153,14 @@ func (s siege) press(ctx context.Context, client *http.Client, made, turnedAway 
 type stalledBody struct {
 	ctx    context.Context
 	cancel func()
+	head   []byte
 	left   int64
 }
 
 func (b *stalledBody) Read(p []byte) (int, error) {
 	if n := min(int64(len(p)), b.left); n > 0 {
-		b.left -= n
+		clear(p[:n])
+		b.head, b.left = b.head[copy(p[:n], b.head):], b.left-n
 		return int(n), nil
 	}
 	<-b.ctx.Done()

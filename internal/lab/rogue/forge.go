@@ -55,12 +55,14 @@ func (g *gang) attackKey(ctx context.Context) error {
 	g.ExpectRefusal("a copy of another member's dealing", send(1, dealing), badProof)
 	g.ExpectRefusal("a dealing replayed from another poll", send(0, foreign), badProof)
 	g.ExpectRefusal("a dealing from outside the committee", g.sendDealing(ctx, stranger(), job, dealing), notAllowed)
+	g.ExpectRefusal("a copy of another member's dealing, at the boxes", g.atBoxes().sendDealing(ctx, g.identities[2], job, dealing), badProof)
+	g.ExpectRefusal("half a dealing, at the boxes", g.atBoxes().sendDealing(ctx, g.identities[3], job, dealing[:len(dealing)/2]), api.Reason_REASON_MALFORMED)
 	cancel := &api.Write{Action: &api.Write_Cancel{Cancel: &api.Cancel{Job: job.GetId()}}}
 	g.ExpectRefusal("a member cancels the poll", g.write(ctx, g.identities[0], cancel, nil), notAllowed)
 
 	for rogue := range rogues {
 		if dealing, err = g.deal(ctx, other, rogue); err == nil {
-			err = errors.Join(err, g.sendDealing(ctx, g.identities[rogue], other, dealing))
+			err = errors.Join(err, g.eitherWay(rogue).sendDealing(ctx, g.identities[rogue], other, dealing))
 		}
 		if err != nil {
 			return err
@@ -164,11 +166,13 @@ func (g *gang) attackShares(ctx context.Context, t, other *target) error {
 	g.ExpectRefusal("a copy of another member's share", send(1, right), badProof)
 	g.ExpectRefusal("a share replayed from another poll", send(0, foreign), badProof)
 	g.ExpectRefusal("a share from outside the committee", g.sendShare(ctx, stranger(), t.record, right), notAllowed)
+	g.ExpectRefusal("a share of one voter's ballot, at the boxes", g.atBoxes().sendShare(ctx, g.identities[0], t.record, ofBallot), badProof)
+	g.ExpectRefusal("a copy of another member's share, at the boxes", g.atBoxes().sendShare(ctx, g.identities[2], t.record, right), badProof)
 
 	for rogue := range rogues {
 		share, err := g.share(ctx, other.record, rogue, otherTotal)
 		if err == nil {
-			err = g.sendShare(ctx, g.identities[rogue], other.record, share)
+			err = g.eitherWay(rogue).sendShare(ctx, g.identities[rogue], other.record, share)
 		}
 		if err != nil {
 			return err

@@ -5,11 +5,14 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab"
+	"github.com/quorumglass/quorumglass/internal/lab/impostor"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
+	"github.com/quorumglass/quorumglass/internal/net/boxclient"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -20,6 +23,8 @@ type gang struct {
 	scene      *lab.Scene
 	network    records.Network
 	identities []ed25519.PrivateKey
+	// toBoxes has dealings and shares go straight to the boxes. Otherwise a replica relays them.
+	toBoxes bool
 }
 
 func newGang(t *trial.Trial, scene *lab.Scene) (_ *gang, err error) {
@@ -36,8 +41,32 @@ func newGang(t *trial.Trial, scene *lab.Scene) (_ *gang, err error) {
 }
 
 func (g *gang) write(ctx context.Context, key ed25519.PrivateKey, w *api.Write, attachment []byte) error {
-	_, err := g.scene.Ledger.Write(ctx, key, w, attachment)
-	return err
+	if !g.toBoxes {
+		_, err := g.scene.Ledger.Write(ctx, key, w, attachment)
+		return err
+	}
+	signed, err := records.SignWrite(key, g.network.ID, time.Now().Add(records.MaxLifetime/2), w)
+	if err != nil {
+		return err
+	}
+	job, _ := records.ContributionJob(w)
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	return impostor.NewGateway(ctx, g.scene.Network.Genesis, key).Boxes.Carry(ctx, boxclient.Delivery{Job: job, Write: signed, Attachment: attachment})
+}
+
+// atBoxes returns the gang as it sends work straight to the boxes.
+func (g gang) atBoxes() *gang {
+	g.toBoxes = true
+	return &g
+}
+
+// eitherWay has every second rogue go straight to the boxes.
+func (g *gang) eitherWay(rogue int) *gang {
+	if rogue%2 == 1 {
+		return g.atBoxes()
+	}
+	return g
 }
 
 func (g *gang) sendDealing(ctx context.Context, key ed25519.PrivateKey, job *api.Job, dealing []byte) error {
