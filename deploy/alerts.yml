@@ -78,6 +78,11 @@ groups:
         expr: increase(quorumglass_box_failures_total[1h]) + increase(quorumglass_box_ballots_damaged_total[1h]) > 0
         labels: {severity: warning}
         annotations: {summary: "The ballot box at {{ $labels.instance }} has failed to write, or has found damaged ballots."}
+      - alert: BoxBehind
+        expr: rate(quorumglass_box_work_words_behind_total[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The ballot box at {{ $labels.instance }} is behind with dealings or shares, so keys and results come late."}
       - alert: DiskFilling
         expr: predict_linear(quorumglass_ledger_disk_free_bytes[1d], 7 * 86400) < 0 or predict_linear(quorumglass_box_disk_free_bytes[1d], 7 * 86400) < 0
         for: 1h

@@ -69,6 +69,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "The ballot box at a has failed to write, or has found damaged ballots."}
+  - name: one box is behind for a rush, and another stays so
+    interval: 1m
+    input_series:
+      - {series: 'quorumglass_box_work_words_behind_total{instance="a"}', values: 0 50 50x8}
+      - {series: 'quorumglass_box_work_words_behind_total{instance="b"}', values: 0+50x10}
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: BoxBehind
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: b}
+            exp_annotations: {summary: "The ballot box at b is behind with dealings or shares, so keys and results come late."}
   - name: one replica's disk hangs
     interval: 1m
     input_series:
