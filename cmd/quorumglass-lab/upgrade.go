@@ -1,7 +1,9 @@
 package main
 
 import (
+	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,6 +16,8 @@ func upgradeCommand() *cobra.Command {
 	var r runner
 	var profile, from, next string
 	var spare time.Duration
+	var course trial.Course
+	var stragglers bool
 	cmd := &cobra.Command{
 		Use:   "upgrade",
 		Short: "Upgrade one node at a time, under load: from version 3.1, or to a later edition of the rules",
@@ -23,6 +27,9 @@ func upgradeCommand() *cobra.Command {
 	cmd.Flags().StringVar(&profile, "profile", "standard", "standard or toy")
 	cmd.Flags().StringVar(&from, "from", "", "found the network with this `program` of version 3.1 or later, and upgrade it to that of --bin")
 	cmd.Flags().StringVar(&next, "next", "", "the `binary` with one more edition; by default it is built from the source that this is run in")
+	cmd.Flags().IntVar(&course.Shards, "shards", 0, "how many shards have their boxes apart")
+	cmd.Flags().StringVar(&course.Order, "order", trial.Orders[0], fmt.Sprintf("the order of the nodes: one of %q", trial.Orders))
+	cmd.Flags().BoolVar(&stragglers, "stragglers", false, "with --from: leave a gateway and five operators of eleven on it, and then strike the network; the other nodes get a build of this source that waits less for them")
 	cmd.MarkFlagsMutuallyExclusive("from", "next")
 	// Lets the trial finish where restarts are slow. Off, because it makes the trial longer, and less strict on
 	// time. Turn it on for a crowded machine. The gain was not measured (journal/changed-tests.md).
@@ -32,24 +39,31 @@ func upgradeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		builds := trial.Builds{Old: today, Next: next, Edition: rules.LatestEdition + 1}
-		switch {
-		case from != "":
+		if !slices.Contains(trial.Orders, course.Order) || (stragglers && from == "") {
+			return fmt.Errorf("--order is one of %q, and --stragglers needs --from", trial.Orders)
+		}
+		dir, err := os.MkdirTemp("", "quorumglass-next-")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(dir)
+		builds, stage := trial.Builds{Old: today, Next: next, Edition: rules.LatestEdition + 1}, trial.Upgrade
+		if from != "" {
 			if r.Binary, err = findProduct(from); err != nil {
 				return err
 			}
 			builds = trial.Builds{Old: r.Binary, Next: today, Edition: rules.LatestEdition}
-		case next == "":
-			dir, err := os.MkdirTemp("", "quorumglass-next-")
-			if err != nil {
-				return err
-			}
-			defer os.RemoveAll(dir)
-			if builds.Next, err = trial.BuildNextEdition(cmd.Context(), dir); err != nil {
-				return err
-			}
 		}
-		return r.try(cmd, trial.Upgrade(profile, builds, max(0, spare.Seconds())))
+		if stragglers {
+			stage = trial.Stragglers
+			builds.Next, err = trial.BuildImpatient(cmd.Context(), dir)
+		} else if builds.Next == "" {
+			builds.Next, err = trial.BuildNextEdition(cmd.Context(), dir)
+		}
+		if err != nil {
+			return err
+		}
+		return r.try(cmd, stage(profile, builds, course, max(0, spare.Seconds())))
 	}
 	return cmd
 }

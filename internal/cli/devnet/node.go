@@ -119,6 +119,12 @@ func (n *Node) Install(binary string) {
 	n.binary = binary
 }
 
+func (n *Node) installed() string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return cmp.Or(n.binary, n.config.Binary)
+}
+
 // Start starts the node's process, unless it is running.
 func (n *Node) Start() error {
 	n.mu.Lock()

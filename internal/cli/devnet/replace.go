@@ -62,7 +62,7 @@ func (s *script) run(args ...string) string {
 		return ""
 	}
 	var complaints strings.Builder
-	cmd := exec.Command(s.network.Ledgers[0].config.Binary, args...)
+	cmd := exec.Command(s.network.Ledgers[0].installed(), args...)
 	cmd.Env, cmd.Stderr = append(cmd.Environ(), s.network.Env()...), &complaints
 	output, err := cmd.Output()
 	if err != nil {

@@ -2,13 +2,9 @@ package trial
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -20,32 +16,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/edition"
-	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 )
-
-const module = "github.com/quorumglass/quorumglass"
-
-// BuildNextEdition builds the product in dir, as it is but for being able to run one
-// more edition of the rules. It needs the go command, and to be run within the source.
-func BuildNextEdition(ctx context.Context, dir string) (binary string, err error) {
-	source, err := exec.CommandContext(ctx, "go", "list", "-f", "{{.Dir}}", module+"/internal/protocol/rules").Output()
-	if err != nil {
-		return "", fmt.Errorf("finding the source, from which the next build is made: %w", err)
-	}
-	binary, patched, overlay := filepath.Join(dir, "quorumglass"), filepath.Join(dir, "latest.go"), filepath.Join(dir, "overlay.json")
-	replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{filepath.Join(strings.TrimSpace(string(source)), "latest.go"): patched}})
-	for path, data := range map[string][]byte{overlay: replace, patched: fmt.Appendf(nil, "package rules\n\nconst LatestEdition = %d\n", rules.LatestEdition+1)} {
-		if err := os.WriteFile(path, data, 0o600); err != nil {
-			return "", err
-		}
-	}
-	build := exec.CommandContext(ctx, "go", "build", "-trimpath", "-overlay", overlay, "-o", binary, module+"/cmd/quorumglass")
-	build.Env = append(os.Environ(), "CGO_ENABLED=0")
-	if output, err := build.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("building the next edition: %w\n%s", err, output)
-	}
-	return binary, nil
-}
 
 // Builds are the two ends of an upgrade.
 type Builds struct {
@@ -57,7 +28,45 @@ type Builds struct {
 // Upgrade follows the runbook from one build to another, while polls start and close all the time. A gateway
 // and an operator come late. If a later edition has then begun, it takes one replica back to the old build.
 // The polls go on for so many seconds more than a quick machine needs.
-func Upgrade(profile string, builds Builds, spare float64) *Trial {
+func Upgrade(profile string, builds Builds, course Course, spare float64) *Trial {
+	u := newUpgrade(profile, course, spare)
+	u.play(func(ctx context.Context) error {
+		if err := u.roll(ctx, builds); err != nil {
+			return err
+		}
+		u.Expect(u.Log.Now() < u.lastClose, "the upgrade ended while polls were open", "in edition %d, at %.1f s", builds.Edition, u.Log.Now())
+		if builds.Edition == u.Network.Genesis.Edition {
+			return nil
+		}
+		return u.goBack(ctx, builds.Old, builds.Next)
+	})
+	return u.Trial
+}
+
+// A Course is how a network is laid out, and in what order it is upgraded.
+type Course struct {
+	// Shards is how many have their boxes apart.
+	Shards int
+	// Order is one of [Orders].
+	Order string
+}
+
+// Orders are those in which nodes can be upgraded: replicas last, replicas first, or as the seed draws.
+var Orders = []string{"runbook", "reverse", "shuffled"}
+
+// inOrder takes nodes in the runbook's order.
+func (u *upgrade) inOrder(nodes ...[]*devnet.Node) []*devnet.Node {
+	all := slices.Concat(nodes...)
+	switch u.Order {
+	case "reverse":
+		slices.Reverse(all)
+	case "shuffled":
+		rand.New(rand.NewPCG(uint64(u.Plan.Workload.Seed), 0)).Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	}
+	return all
+}
+
+func newUpgrade(profile string, course Course, spare float64) *upgrade {
 	const usual = 45
 	lastClose := usual + spare
 	early, late, straddling := Polls(12, 40, 0), Polls(12, 40, 0), Polls(1, int(600*lastClose/usual), lastClose)
@@ -71,44 +80,49 @@ func Upgrade(profile string, builds Builds, spare float64) *Trial {
 		polls = append(polls, more)
 	}
 	t := New("upgrade", profile, polls...)
-	t.Workload.Network.Ledgers = 5
+	t.Workload.Network.Ledgers, t.Workload.Network.Shards = 5, course.Shards
 
-	u := &upgrade{Trial: t, subnet: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))}
+	u := &upgrade{Trial: t, Course: course, lastClose: lastClose, subnet: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))}
 	t.Flags = func(node *devnet.Node) []string { return []string{"--admin", u.admin(node)} }
-	t.Script.Play = func(ctx context.Context, scene *lab.Scene) error {
-		u.Scene = scene
-		scene.Log.Sleep(ctx, 5)
-		if err := u.roll(ctx, builds); err != nil {
-			return err
-		}
-		t.Expect(scene.Log.Now() < lastClose, "the upgrade ended while polls were open", "in edition %d, at %.1f s", builds.Edition, scene.Log.Now())
-		if builds.Edition == scene.Network.Genesis.Edition {
-			return nil
-		}
-		return u.goBack(ctx, builds.Old, builds.Next)
-	}
 	t.Review = func(j *check.Judgement) {
 		complete := len(slices.DeleteFunc(slices.Clone(j.Polls), func(p *check.Poll) bool { return !p.Complete() }))
 		t.Expect(complete == len(j.Polls), "no poll failed", "%d of %d are complete", complete, len(j.Polls))
 	}
-	return t
+	return u
 }
 
 type upgrade struct {
 	*Trial
 	*lab.Scene
-	subnet string
+	Course
+	lastClose float64
+	subnet    string
+}
+
+// play begins a script once the first polls are under way.
+func (u *upgrade) play(script func(context.Context) error) {
+	u.Script.Play = func(ctx context.Context, scene *lab.Scene) error {
+		u.Scene = scene
+		scene.Log.Sleep(ctx, 5)
+		return script(ctx)
+	}
 }
 
 func (u *upgrade) admin(node *devnet.Node) string {
-	port := map[devnet.Kind]int{devnet.Ledger: 9400, devnet.Operator: 9401, devnet.Gateway: 9402}[node.Kind]
+	port := map[devnet.Kind]int{devnet.Ledger: 9400, devnet.Operator: 9401, devnet.Gateway: 9402, devnet.Box: 9403}[node.Kind]
 	return fmt.Sprintf("%s%d:%d", u.subnet, node.Index+1, port)
 }
 
 func (u *upgrade) roll(ctx context.Context, builds Builds) error {
 	n, next := u.Network, builds.Next
-	last, first := n.Ledgers[len(n.Ledgers)-1], n.Genesis.Edition
-	for _, node := range slices.Concat(n.Gateways[1:], n.Operators[1:], n.Ledgers) {
+	nodes, first := u.inOrder(n.Gateways[1:], n.Operators[1:], n.Boxes, n.Ledgers), n.Genesis.Edition
+	var last *devnet.Node
+	for _, node := range nodes {
+		if node.Kind == devnet.Ledger {
+			last = node
+		}
+	}
+	for _, node := range nodes {
 		if node == last {
 			inForce := u.editionAt(ctx, last)
 			u.Expect(inForce == first, "the last old replica still runs, beside four new ones", "at edition %d", inForce)
@@ -125,8 +139,12 @@ func (u *upgrade) roll(ctx context.Context, builds Builds) error {
 			return err
 		}
 	}
-	for _, replica := range n.Ledgers {
-		err := until(ctx, replica.Name+" follows the latest edition", func() (bool, error) { return u.editionAt(ctx, replica) == builds.Edition, nil })
+	return u.awaitEdition(ctx, builds.Edition)
+}
+
+func (u *upgrade) awaitEdition(ctx context.Context, number uint32) error {
+	for _, replica := range u.Network.Ledgers {
+		err := until(ctx, replica.Name+" follows the latest edition", func() (bool, error) { return u.editionAt(ctx, replica) == number, nil })
 		if err != nil {
 			return err
 		}
@@ -141,6 +159,10 @@ func (u *upgrade) restart(ctx context.Context, node *devnet.Node, binary string)
 	node.Stop()
 	u.Begin(workload.Kill, u.Named(node.Name)).End()
 	u.Log.Sleep(ctx, u.Log.Now()+0.5)
+	return u.awaitReady(ctx, node)
+}
+
+func (u *upgrade) awaitReady(ctx context.Context, node *devnet.Node) error {
 	return until(ctx, node.Name+" is ready", func() (bool, error) {
 		response, err := (&http.Client{Timeout: time.Second}).Get("http://" + u.admin(node) + "/readyz")
 		if err != nil {
