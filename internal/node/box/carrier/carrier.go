@@ -67,6 +67,7 @@ type Carrier struct {
 	turnstile        turnstile.Turnstile
 	dealings, shares *lane
 	rounds           rounds
+	company          company
 }
 
 // New returns a carrier whose calls end with life. It sends nothing until [Carrier.Run] is called.

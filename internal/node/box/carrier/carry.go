@@ -29,7 +29,7 @@ type parcel struct {
 	discount func()
 	// round is nil unless it is a share that may be combined early.
 	round *round
-	// restUntil is zero unless its poll lacks other shares too.
+	// restUntil is zero unless its poll lacks other such pieces too.
 	restUntil time.Time
 	// checking is how long the check took, with its wait for a processor.
 	checking time.Duration
@@ -74,7 +74,7 @@ func (c *Carrier) Carry(ctx context.Context, request *api.CarryRequest, progress
 	progress.reach(api.CarryResponse_STEP_CHECKED)
 	p := parcel{Piece: piece, history: history{alone: piece.Named.Lasting}, progress: progress, turn: *turn, discount: discount, checking: time.Since(began)}
 	if l == c.dealings {
-		return c.deliver(ctx, l, p)
+		return c.deliverDealing(ctx, p)
 	}
 	return c.deliverShare(ctx, p)
 }

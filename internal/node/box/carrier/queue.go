@@ -10,8 +10,8 @@ import (
 const (
 	// gather is the longest that a piece waits for company. It makes for at most a hundred commands a second of each kind.
 	gather = 10 * time.Millisecond
-	// batchBytes lets a box check one batch while the next is on its way. A single piece may be larger.
-	batchBytes = 2 << 20
+	// batchBytes has room for a usual poll's dealings, and lets a box check one batch while the next is on its way. A single piece may be larger.
+	batchBytes = 3 << 20
 	// A command is at most 1 MiB. These are for its pieces and its results.
 	piecesBytes, resultsBytes = 704 << 10, 256 << 10
 	// mostFlights is enough for a batch every 10 ms, at three round trips of 200 ms each.
@@ -54,7 +54,7 @@ func (q *queue) next(now time.Time) (batch []*parcel, leaves bool, wake time.Tim
 	return batch, true, time.Time{}
 }
 
-// due keeps nothing waiting in an idle lane that its poll is waiting for. Shares that come before
+// due keeps nothing waiting in an idle lane that its poll is waiting for. Pieces that come before
 // a poll's last lose nothing by waiting for it, and may so spare it a sync behind their own.
 func (q *queue) due(batch []*parcel) (due time.Time) {
 	if q.flights > 0 {
