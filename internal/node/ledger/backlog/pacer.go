@@ -56,7 +56,7 @@ func NewPacer(look func() View) *Pacer {
 // for: it would make no key at all, and lose the polls that have one. There an overdue
 // job waits on, until its deadline if need be. It then fails undrawn, and blames nobody.
 func (p *Pacer) Wait(ctx context.Context, job *api.Job, now time.Time) (done func()) {
-	slices := int64(job.Spec().GetThreshold() * job.Spec().GetCommittee())
+	slices := slicesOf(job)
 	takeRoom := sync.OnceFunc(func() { p.drawing.Add(slices) })
 	admitted := await(ctx, p.turn, latestDraw(job).Sub(now), func() bool { return p.overdue.Load() == 0 && p.hasRoom() }, takeRoom)
 	if !admitted && drawSpan(job) > shortSpan {
@@ -116,5 +116,5 @@ func (p *Pacer) hasRoom() bool {
 func (p *Pacer) strained() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.window.looked.Sub(p.window.narrowed).Abs() < forgetAfter
+	return p.window.isShort()
 }

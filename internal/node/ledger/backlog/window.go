@@ -25,23 +25,32 @@ const (
 )
 
 // A window finds how much a network can take, as TCP's does: it widens slowly
-// while it is full, and narrows sharply when the leader lags, or the boxes do.
+// while it is full, and narrows sharply when the leader lags, or the boxes do. It is never much wider than its flow.
 type window struct {
 	width            float64
 	looked, narrowed time.Time
-	distance         distance
+	// short is when the leader or the boxes were last known to be short of processor time.
+	short    time.Time
+	distance distance
+	flow     flow
 }
 
 // admits reports whether there is room beside so many slices.
 func (w *window) admits(slices int64, view View) bool {
 	elapsed := view.Now.Sub(w.looked)
 	if w.looked = view.Now; elapsed.Abs() > forgetAfter {
-		w.width, elapsed = firstWidth, 0
+		w.width, w.flow, elapsed = firstWidth, flow{}, 0
 	}
 	strained := view.Lag >= maxLag || view.Behind
 	// A box says that it is behind once work has waited for WorkLag, so a narrowing takes that long to show there.
 	if since := view.Now.Sub(w.narrowed).Abs(); (view.Lag >= maxLag && since >= narrowEvery) || (view.Behind && since >= intake.WorkLag) {
-		w.width, w.narrowed = max(w.width*2/3, narrowest), view.Now
+		w.width, w.narrowed, w.short = max(w.width*2/3, narrowest), view.Now, view.Now
+	}
+	if w.flow.look(view); !w.flow.admits(slices - w.distance.widen(narrowest, view.RoundTrip)) {
+		if w.isShort() { // they keep up only because draws are held back
+			w.short = view.Now
+		}
+		return false
 	}
 	room := slices < w.distance.widen(int64(w.width), view.RoundTrip)
 	if !room && !strained {
@@ -49,6 +58,8 @@ func (w *window) admits(slices int64, view View) bool {
 	}
 	return room
 }
+
+func (w *window) isShort() bool { return w.looked.Sub(w.short).Abs() < forgetAfter }
 
 // A distance is the least round trip seen, since load makes them longer.
 type distance struct{ least time.Duration }
