@@ -57,8 +57,9 @@ func (s *Seat) shouldBePrepared() bool {
 	if rank >= s.firstToGo() {
 		return false
 	}
-	// A swamped ledger gains nothing from a quick share, and voters may need the same processors first.
-	if !r.begun && s.reached(r.at) && s.swamped() {
+	// A swamped ledger gains nothing from a quick share, and voters may need the same processors first. So may
+	// other polls' dealings, which cannot wait for the close as this can.
+	if !r.begun && s.reached(r.at) && (s.swamped() || (s.config.Starved != nil && s.config.Starved())) {
 		r.at, s.pressed = s.now.Add(preparingPause+s.upTo(preparingPause)), true
 	}
 	if spare := rank >= int(s.proved.Spec().Threshold); spare && s.work.kind == Prepare && s.reached(s.work.began.Add(slowPreparing)) {

@@ -44,6 +44,23 @@ func TestAShareIsPreparedOnlyOnceTheLedgerIsNotSwamped(t *testing.T) {
 	}
 }
 
+func TestAShareIsPreparedOnlyOnceDealingsAreNotStarved(t *testing.T) {
+	job := record(api.Stage_STAGE_VOTING)
+	makeVersion3(job, nil, false)
+	now, closes := start, time.UnixMilli(job.ClosesMs())
+	calm := closes.Add(-12 * time.Second)
+	s := seat.New(seat.Config{
+		Operator: []byte{1}, Secrets: func(*api.Job) seat.Secrets { return seat.Secrets{Key: true, Opening: true} },
+		RoundTrip: func() time.Duration { return 0 }, Starved: func() bool { return now.Before(calm) }, Random: rand.New(rand.NewPCG(1, 0)),
+	})
+	for event := seat.Event(seat.News{Heard: job, Proved: job}); !slices.ContainsFunc(s.Step(event, now), func(a seat.Action) bool { return a.Kind == seat.Prepare }); {
+		event, now = seat.Tick{}, s.Wake()
+	}
+	if now.Before(calm) || now.After(closes) {
+		t.Errorf("it began %v before the close", closes.Sub(now))
+	}
+}
+
 func TestASpareThatCouldNotPrepareWaitsToBeCalled(t *testing.T) {
 	voting, closed := record(api.Stage_STAGE_VOTING), record(api.Stage_STAGE_DECRYPTING)
 	makeVersion3(voting, nil, false)
