@@ -79,12 +79,14 @@ func newDomain(size, node int) *Domain {
 // i times a root of unity that depends only on the power of two m > i.
 func (d *Domain) twiddles(power uint64) []Element {
 	table := make([]Element, d.size)
+	var roots []Element // by the logarithm of m
 	for width := 1; width < d.size; width *= 2 {
 		layer := table[width : 2*width]
 		layer[0] = Pow(constant(2*d.node*width), power)
-		for m := 1; m < width; m *= 2 {
-			ScaleVec(layer[m:2*m], layer[:m], Pow(constant(2*m), power))
+		for i, root := range roots {
+			ScaleVec(layer[1<<i:2<<i], layer[:1<<i], root)
 		}
+		roots = append(roots, Pow(constant(2*width), power))
 	}
 	return table
 }
