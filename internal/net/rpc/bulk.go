@@ -99,8 +99,11 @@ func (g given) decode(m proto.Message) (err error) {
 	return nil
 }
 
+// storedPiece is the one entry of a list that has a request's bulk.
+const storedPiece = "quorumglass.v1.StoreWorkRequest.Piece"
+
 // unmarshalInPlace is [proto.Unmarshal], except that the values of m's own
-// bytes fields alias data.
+// bytes fields alias data, and so do those of a [storedPiece].
 func unmarshalInPlace(data []byte, m proto.Message) error {
 	message := m.ProtoReflect()
 	var others []byte
@@ -116,6 +119,10 @@ func unmarshalInPlace(data []byte, m proto.Message) error {
 			message.Mutable(field).List().Append(bytesValue(data))
 		case isBytes && field.ContainingOneof() == nil:
 			message.Set(field, bytesValue(data))
+		case field != nil && field.IsList() && field.Message() != nil && field.Message().FullName() == storedPiece && wireType == protowire.BytesType:
+			if err := unmarshalInPlace(bytesValue(data).Bytes(), message.Mutable(field).List().AppendMutable().Message().Interface()); err != nil {
+				return err
+			}
 		default:
 			others = append(others, data[:size]...)
 		}

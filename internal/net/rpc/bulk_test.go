@@ -53,8 +53,11 @@ func FuzzUnmarshalInPlace(f *testing.F) {
 	f.Add(valid)
 	f.Add(valid[:len(valid)-1])
 	f.Add(slices.Concat(valid, []byte{2 << 3, 5, 9<<3 | 2, 1, 0}, valid))
+	store, _ := proto.Marshal(&api.StoreWorkRequest{Shard: 1, Pieces: []*api.StoreWorkRequest_Piece{{Write: &api.SignedWrite{Write: []byte{1}}, Attachment: []byte{2, 3}}, {}, {Attachment: []byte{4}}}})
+	f.Add(store)
+	f.Add(slices.Concat(store, []byte{2<<3 | 2, 2, 2<<3 | 2, 1}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, want := range []proto.Message{new(api.GetBlobsRequest), new(api.SubmitRequest)} {
+		for _, want := range []proto.Message{new(api.GetBlobsRequest), new(api.SubmitRequest), new(api.StoreWorkRequest)} {
 			wantErr := proto.Unmarshal(data, want)
 			got := want.ProtoReflect().New().Interface()
 			err := unmarshalInPlace(data, got)
@@ -63,4 +66,12 @@ func FuzzUnmarshalInPlace(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestAStoresPiecesAreNotCopied(t *testing.T) {
+	data, _ := proto.Marshal(&api.StoreWorkRequest{Pieces: []*api.StoreWorkRequest_Piece{{Attachment: []byte{1}}}})
+	got := new(api.StoreWorkRequest)
+	if err := unmarshalInPlace(data, got); err != nil || &got.Pieces[0].Attachment[0] != &data[len(data)-1] {
+		t.Errorf("the attachment is a copy (%v)", err)
+	}
 }
