@@ -25,13 +25,13 @@ func sizes(commands []*api.SubmitWorkRequest) (pieces []int) {
 	return pieces
 }
 
-func TestAPieceWaitsOnlyIfAnotherHasJustLeft(t *testing.T) {
+func TestAPollsLastPieceWaitsOnlyIfAnotherHasJustLeft(t *testing.T) {
 	withRig(t, func(t *testing.T, r *rig) {
 		began := time.Now()
-		first := r.send(r.piece(r.open(keygen, nil), 1, "a"), nil)
+		first := r.send(r.piece(r.lackingOneDealing(), 1, "a"), nil)
 		var rest []<-chan error
 		for range 300 {
-			rest = append(rest, r.send(r.piece(r.open(keygen, nil), 1, "b"), nil))
+			rest = append(rest, r.send(r.piece(r.lackingOneDealing(), 1, "b"), nil))
 		}
 		r.wantTaken(first)
 		if took := time.Since(began); took != 3*roundTrip {

@@ -1,0 +1,55 @@
+package carrier
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+func (r *rig) lackingOneDealing() uint64 {
+	id := r.open(keygen, nil)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.jobs[id].Dealings = []*api.Dealing{{Member: committee - 1}, {Member: committee}}
+	return id
+}
+
+func (r *rig) drawnAgo(age time.Duration) uint64 {
+	id := r.open(keygen, nil)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.jobs[id].Drawn.TimeMs = time.Now().Add(-age).UnixMilli()
+	return id
+}
+
+func TestAPollsDealingsLeaveTogetherWithItsLast(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		const apart = 100 * time.Millisecond
+		began, id := time.Now(), r.drawnAgo(time.Second)
+		var verdicts []<-chan error
+		for member := 1; member <= threshold; member++ {
+			time.Sleep(apart)
+			verdicts = append(verdicts, r.send(r.piece(id, member, "a"), nil))
+		}
+		r.wantTaken(verdicts...)
+		if commands, _ := r.sent(); !slices.Equal(sizes(commands), []int{threshold}) || time.Since(began) != threshold*apart+3*roundTrip {
+			t.Errorf("batches of %v took %v", sizes(commands), time.Since(began))
+		}
+		if len(r.company.members) != 0 {
+			t.Errorf("the box still counts %v", r.company.members)
+		}
+	})
+}
+
+func TestADealingWaitsForTheLastOnlyAsLongAsItHasTaken(t *testing.T) {
+	for age, rest := range map[time.Duration]time.Duration{0: shortestRest, 200 * time.Millisecond: 200 * time.Millisecond, time.Minute: longestRest} {
+		withRig(t, func(t *testing.T, r *rig) {
+			began := time.Now()
+			if r.wantTaken(r.send(r.piece(r.drawnAgo(age), 1, "a"), nil)); time.Since(began) != rest+3*roundTrip {
+				t.Errorf("%v after the draw, it took %v", age, time.Since(began))
+			}
+		})
+	}
+}
