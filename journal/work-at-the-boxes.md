@@ -84,7 +84,7 @@ Every way of passing over a dead box went by the clock. Once the queues were 3 s
 A fixed window of pieces in flight would be simpler. But 300 polls at 80 ms need 600 shares in flight at each box, which is more than a small machine should be given. It was not built.
 
 With these, and the members' side of the first, the same workload completed 239 and no batch was tried twice. Every poll that had its key and its ballots was tallied, within 13 s. The changes were not measured one by one.
-**That is still worse than 3.1:** 56 polls were not drawn or keyed before their close, and 5 opened too late for their voters. The processors were full. At 3 of 4, three boxes check each dealing where two replicas did,
+**That was still worse than 3.1,** until [three more changes](keys-under-overload.md): 56 polls were not drawn or keyed before their close, and 5 opened too late for their voters. The processors were full. At 3 of 4, three boxes check each dealing where two replicas did,
 and all four prepare each close. In a profile of a third of that load, a poll cost the boxes 168 ms, of which 37 were proofs, and the rest mostly moving its bytes.
 
 ## Figures
@@ -126,6 +126,6 @@ With 200 of 400 operators on version 3.1, and edition 5 beginning while the keys
 
 ## What is left
 
-- A box copies each piece of a store once to send it, and once more to decode it. That is about 7 ms a poll.
+- A box copies each piece of a store once to send it.
 - A carrier's false "taken" or "too late" costs 3 s, since a member sends no second copy on the chance of that.
 - A try that takes 2 s makes its box behind, so that words for no piece cannot have members blamed for a slow link between boxes. No test has a link that lets only the small messages through.

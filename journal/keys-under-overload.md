@@ -1,0 +1,49 @@
+# Keys when processors fall short
+
+## The problem
+
+300 polls of 6 of 10 were requested over 23 s and closed at 60 s, with 100 operators, four replicas and one shard apart at 3 of 4, all on three cores. Version 3.1 completed all. [Edition 5](work-at-the-boxes.md) completed 248 to 289, and the rest mostly had no key in time.
+All figures are from a crowded virtual machine whose speed drifted by a third between runs. So builds ran in pairs, side by side on three cores each, once. Compare only the two of a pair.
+
+`perf`, with kernel time, found three causes.
+
+- **A key cost about a fifth more:** 415 ms of CPU against 345. At 3 of 4 a third machine receives and checks each dealing, which is 13 ms of proofs and more of moving it. Four more processes also read each entry, and nearly every dealing had an entry of its own.
+- **The pacer was blind.** It narrowed when the leader lagged, and the leader no longer checks dealings. A box says that it is behind only after 2 s. So a key took 2 to 5 s from its draw, where 3.1 took 0.7. Members take 2 s for a fault, and a fifth of the dealings went to a second carrier.
+- **Preparing shares took the keys' processors.** It begins half way from a poll's key to its close. 3.1 had its last key by then. Edition 5 had not, and its keys fell from 6.5 a second to 2, since a hundred operators outweigh four boxes.
+
+| Suspected, and not the cause | Found |
+|---|---|
+| The pacer leaves machines idle | 1 to 3% were idle |
+| Spares' dealings | The log took 10 to 16 of them, and 8 to 13 in 3.1 |
+| Page faults and garbage at the boxes | 4 ms of faults a poll, of their 140 |
+| Hashing at the boxes | 15 ms, of which 1.4 at the box that fetches |
+
+## Each change
+
+| Change | Before | After |
+|---|---|---|
+| A poll's dealings travel together | 602 batches at one carrier; 151 keys after 30 s, and 257 in all | 239 batches; 174 and 268 |
+| The window follows the flow of keys | A key takes 1.5 to 3.1 s; 237 copies held back and 203 words behind, at one box | 1.3 to 1.9 s; 88 and 30. These two were not a pair |
+| Preparing waits while dealings are starved | 275 keys, 264 complete, worst tally 11 s | **300 keys, 300 complete,** worst tally 21 s |
+
+The last moves work into the close, where a poll still has 30 s. That is its purpose. It also has the eager spares stand down.
+
+**Dealings.** One waits for its poll's last for as long as it has taken since the draw, from 50 to 500 ms. On a quiet network it is then in the log before any spare asks what is missing.
+
+**The window** is now at most the narrowest, and what became keys in the quickest key's time and half a second.
+
+| Rejected, by reasoning | Why |
+|---|---|
+| Narrow whenever keys take over a second | Slow links would hold a network with idle processors to four polls at a time |
+| Have boxes say sooner that they are behind | That word also decides who is blamed |
+| A lower priority for the thread that prepares | The collector waits for every thread, so a starved one would stop the operator |
+
+Where most members' links are slow and a few committees are quick, the window is narrower than it need be. An overdue draw goes ahead regardless, unless a box or the leader has been behind.
+
+**Starved** means that making a dealing took three times its processor time, in the last 5 s. The preparing itself does not count, or it would put itself off on a machine with nothing better to do.
+
+Two smaller changes were not measured by themselves. A box decodes a store's pieces in place, where two copies took up to 5 ms a poll. And a table of twiddles raises each root once, where that took 2.4 ms a poll in a rush.
+
+## A trap
+
+`timerslack` does nothing in a build with cgo, which is what a plain `go build` gives where there is a C compiler. The runtime's monitor thread then takes 5% of all nodes' CPU. Compare only builds by `make`.
