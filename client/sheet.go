@@ -26,7 +26,8 @@ type Sheet struct {
 }
 
 // Sheet returns a link's ballot in the election that has a poll of this number. Zero means the one election that is open
-// on its roll, and is refused if any other poll is. To vote in one contest alone, name it to [Network.Cast].
+// on its roll, and is refused if any other poll is. It waits for the ledger, which casting does not need for a ticket.
+// To vote in one contest alone, name it to [Network.Cast].
 func (n *Network) Sheet(ctx context.Context, link string, number uint64) (*Sheet, error) {
 	pass, err := passOf(link)
 	if err != nil {

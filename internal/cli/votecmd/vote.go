@@ -41,8 +41,8 @@ type booth struct {
 	poll *voting.Poll
 	// electionID is the number of any poll of the election that this run is about, if it is about one.
 	electionID uint64
-	// confirm, if set, makes this one contest of such a run, and takes its outcome.
-	confirm func(receiptView)
+	// contest is set if this booth has one contest of such a run.
+	contest *contestPart
 	// carriesOn says that an earlier run chose the poll.
 	carriesOn bool
 	// isNamed says that the voter gave its number. Otherwise firstTried is when they first gave these answers.

@@ -188,8 +188,8 @@ func (b *booth) cast(ctx context.Context) (err error) {
 		return command.WithHint(api.Refuse(api.Reason_REASON_ALREADY_VOTED, "these answers were cast before, and a later ballot has replaced them; that one stands"),
 			"to go back to them, give --change and another folder with --save-in")
 	}
-	if b.confirm != nil {
-		b.confirm(v)
+	if b.contest != nil {
+		b.contest.receipt = &v
 		return nil
 	}
 	return b.Print(v)

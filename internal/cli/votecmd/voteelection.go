@@ -23,6 +23,13 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
 
+// A contestPart is what a booth shares with the run whose contest it has.
+type contestPart struct {
+	// confirm is set if the contest is a guess.
+	confirm func(context.Context) error
+	receipt *receiptView
+}
+
 // errElectionKnown ends the choice of a poll.
 var errElectionKnown = errors.New("the election is known")
 
@@ -58,37 +65,70 @@ func (b *booth) castIfElection(ctx context.Context, unchosen error) error {
 		return unchosen
 	}
 	sheet, err := b.findSheet(ctx, choice)
-	if movedOn, ok := errors.AsType[*voting.MovedOnError](err); ok {
-		return command.WithHint(command.UsageError{Err: err}, "if these answers are for its election, give --election %d", movedOn.Open.GetId())
-	} else if command.Is[election.NoElectionError](err) {
-		return command.WithHint(command.UsageError{Err: err}, "name it with --poll")
-	} else if err != nil {
-		return explainChoice(err)
+	if sheet == nil && err == nil {
+		if isDone, err := b.castGuessed(ctx, choice); isDone {
+			return err
+		}
+		asking, cancel := b.LimitStall(ctx)
+		sheet, err = b.trueSheet(asking, nil, true)
+		cancel()
+	}
+	if err != nil {
+		return explainUnfound(err)
 	}
 	booths, err := b.fillIn(ctx, sheet)
 	if err != nil {
 		return err
 	}
-	return b.castSheet(ctx, sheet, booths)
+	noted := b.disk.do(func() error { return b.noteElection(sheet) })
+	return b.conclude(ctx, sheet, booths, castAll(ctx, sheet, booths, noted))
 }
 
+func explainUnfound(err error) error {
+	if movedOn, ok := errors.AsType[*voting.MovedOnError](err); ok {
+		return command.WithHint(command.UsageError{Err: err}, "if these answers are for its election, give --election %d", movedOn.Open.GetId())
+	} else if command.Is[election.NoElectionError](err) {
+		return command.WithHint(command.UsageError{Err: err}, "name it with --poll")
+	}
+	return explainChoice(err)
+}
+
+// findSheet returns neither if answers have been given, and it takes so long that the ledger may be out.
 func (b *booth) findSheet(ctx context.Context, choice *voting.ChoiceError) (*voting.Sheet, error) {
-	ctx, cancel := b.LimitStall(ctx)
+	limit := b.LimitStall
+	if b.isCasting() {
+		limit = func(ctx context.Context) (context.Context, context.CancelFunc) {
+			return context.WithTimeout(ctx, choice.DetailsPatience())
+		}
+	}
+	asking, cancel := limit(ctx)
 	defer cancel()
+	sheet, err := b.trueSheet(asking, choice, b.firstTried.Before(b.began))
+	if err != nil && b.isCasting() && asking.Err() != nil && ctx.Err() == nil {
+		return nil, nil
+	}
+	return sheet, err
+}
+
+// trueSheet must know if it isLate: then other polls may have opened or ended since the answers were first given.
+func (b *booth) trueSheet(ctx context.Context, choice *voting.ChoiceError, isLate bool) (*voting.Sheet, error) {
 	if b.electionID != 0 {
 		return b.client.SheetIn(ctx, b.pass, b.electionID)
 	}
 	sheet, err := b.client.SheetFor(ctx, b.pass, choice)
-	if err == nil && b.firstTried.Before(b.began) {
+	if err == nil && isLate {
 		err = b.client.CheckSheetMeant(ctx, sheet, b.firstTried)
 	}
-	return sheet, err
+	if err != nil {
+		return nil, err
+	}
+	return sheet, nil
 }
 
 // fillIn gives each booth its answers. It casts nothing unless all of them will do.
 func (b *booth) fillIn(ctx context.Context, sheet *voting.Sheet) (booths []*booth, _ error) {
 	for i, contest := range sheet.Contests {
-		booths = append(booths, &booth{Session: b.Session, dir: b.dir, client: b.client, pass: b.pass, loginDir: b.loginDir, id: contest.Job.Id, isTold: i > 0})
+		booths = append(booths, &booth{Session: b.Session, dir: b.dir, client: b.client, pass: b.pass, loginDir: b.loginDir, id: contest.Job.Id, isTold: i > 0, contest: new(contestPart)})
 	}
 	if len(b.args) == 0 && b.terminal != nil {
 		b.Note("%s", sheetHeading(sheet))
@@ -106,7 +146,7 @@ func (b *booth) fillIn(ctx context.Context, sheet *voting.Sheet) (booths []*boot
 		return booths, nil
 	}
 	texts, err := voting.Split(sheet, b.args)
-	if err != nil && !b.JSON {
+	if err != nil && !b.JSON && sheet.Contests[0].Details != nil { // which a guess lacks
 		writeSheet(b.Notes, sheet)
 	}
 	for i, own := range texts {
@@ -148,24 +188,27 @@ func writeSheet(w io.Writer, sheet *voting.Sheet) {
 	fmt.Fprintln(w)
 }
 
-func (b *booth) castSheet(ctx context.Context, sheet *voting.Sheet, booths []*booth) error {
-	named := fmt.Append(nil, booths[0].id)
-	noted := b.disk.do(func() error {
-		if _, err := os.Stat(b.electionPath()); err == nil { // as for a poll, an earlier one's is kept
-			return nil
-		}
-		return durable.WriteFile(b.electionPath(), named, 0o600)
-	})
-	v := sheetView{Title: display.Plain(sheet.Election.Title), Contests: make([]castView, len(booths))}
-	failure := election.Each(ctx, sheet.Contests, len(booths), func(ctx context.Context, i int, contest election.Contest) error {
+// noteElection must succeed before a ballot is uploaded. As for a poll, an earlier one's note is kept.
+func (b *booth) noteElection(sheet *voting.Sheet) error {
+	if _, err := os.Stat(b.electionPath()); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return durable.WriteFile(b.electionPath(), fmt.Append(nil, sheet.Contests[0].Job.Id), 0o600)
+}
+
+// castAll has each booth's own writes follow one of the run's.
+func castAll(ctx context.Context, sheet *voting.Sheet, booths []*booth, after *write) error {
+	return election.Each(ctx, sheet.Contests, len(booths), func(ctx context.Context, i int, _ election.Contest) error {
 		one := booths[i]
-		one.disk, one.confirm = &disk{last: noted}, func(receipt receiptView) { v.Contests[i].Receipt = &receipt }
-		if len(one.args) == 0 && !one.hasBallot() {
+		if one.disk = (&disk{last: after}); len(one.args) == 0 && !one.hasBallot() {
 			return api.Refuse(api.Reason_REASON_TOO_LATE, "poll %d has closed", one.id)
 		}
 		return one.cast(ctx)
 	})
-	isSettled := v.describe(sheet, failure)
+}
+
+func (b *booth) conclude(ctx context.Context, sheet *voting.Sheet, booths []*booth, failure error) error {
+	v, isSettled := newSheetView(sheet, booths, failure)
 	if err := b.Print(v); err != nil {
 		return err
 	}
@@ -180,69 +223,12 @@ func (b *booth) castSheet(ctx context.Context, sheet *voting.Sheet, booths []*bo
 			return command.WithHint(movedOn, "a later poll may be open; run the same command again")
 		}
 	}
-	if text, _ := os.ReadFile(b.electionPath()); noted.wait() == nil && slices.Equal(text, named) {
+	b.disk.mark().wait()
+	if text, _ := os.ReadFile(b.electionPath()); string(text) == fmt.Sprint(booths[0].id) {
 		os.Remove(b.electionPath()) // if it stays, the next run only repeats this one
 	}
 	if later, ok := errors.AsType[*voting.MovedOnError](movedOn); ok {
 		return explainMovedOn(later)
 	}
 	return failure
-}
-
-// A sheetView is the one confirmation.
-type sheetView struct {
-	Title    string     `json:"title"`
-	Counted  int        `json:"counted"`
-	Contests []castView `json:"contests"`
-}
-
-type castView struct {
-	Poll  uint64 `json:"poll"`
-	Title string `json:"title"`
-	// Outcome is "counted", "refused" or "unknown".
-	Outcome string       `json:"outcome"`
-	Receipt *receiptView `json:"receipt,omitempty"`
-	Reason  string       `json:"reason,omitempty"`
-	Error   string       `json:"error,omitempty"`
-	Hint    string       `json:"hint,omitempty"`
-}
-
-// describe reports whether every contest has its verdict.
-func (v *sheetView) describe(sheet *voting.Sheet, failure error) (isSettled bool) {
-	isSettled = true
-	for i, contest := range sheet.Contests {
-		cast, err := &v.Contests[i], election.At(failure, i)
-		if cast.Poll, cast.Title, cast.Outcome = contest.Job.Id, display.Plain(contest.Title), "counted"; err == nil {
-			v.Counted++
-			continue
-		}
-		verdict := command.Judge(err)
-		cast.Outcome, cast.Reason, cast.Error, cast.Hint = "refused", verdict.Reason, verdict.Error, verdict.Hint
-		if !slices.Contains([]int{command.ExitRefused, command.ExitPollFailed, command.ExitUsage}, verdict.Code) {
-			cast.Outcome, isSettled = "unknown", false
-		}
-	}
-	return isSettled
-}
-
-func (v sheetView) WriteText(w io.Writer) {
-	if v.Counted == len(v.Contests) {
-		fmt.Fprintf(w, "%s: your whole ballot was counted, in %s.\n", v.Title, display.Count(v.Counted, "contest"))
-	} else {
-		fmt.Fprintf(w, "%s: these answers are confirmed in only %d of your %s.\n", v.Title, v.Counted, display.Count(len(v.Contests), "contest"))
-	}
-	for _, cast := range v.Contests {
-		switch cast.Outcome {
-		case "counted":
-			fmt.Fprintf(w, "\n%s: counted.\n", cast.Title)
-			cast.Receipt.WriteText(w)
-		case "refused":
-			fmt.Fprintf(w, "\n%s: REFUSED. %s.\n", cast.Title, cast.Error)
-		default:
-			fmt.Fprintf(w, "\n%s: NOT KNOWN YET. %s.\n", cast.Title, cast.Error)
-		}
-		if cast.Hint != "" {
-			fmt.Fprintf(w, "Hint: %s.\n", cast.Hint)
-		}
-	}
 }

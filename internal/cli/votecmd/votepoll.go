@@ -31,7 +31,7 @@ func (b *booth) pendingPath() string {
 
 // notePending keeps an earlier poll's note. A vote that names its poll must not have that one's answers cast in another.
 func (b *booth) notePending() error {
-	if _, err := os.Stat(b.pendingPath()); err == nil || b.id == b.pass.RollID() || b.confirm != nil {
+	if _, err := os.Stat(b.pendingPath()); err == nil || b.id == b.pass.RollID() || b.contest != nil {
 		return nil
 	} else if command.IsMisread(err) {
 		return err
@@ -49,6 +49,9 @@ func (b *booth) noteChosen() error {
 
 // confirmation is nil unless the poll is a guess. One whose questions the voter has answered at the terminal is not.
 func (b *booth) confirmation() func(context.Context) error {
+	if b.contest != nil && b.contest.confirm != nil {
+		return b.contest.confirm
+	}
 	if b.isAsked {
 		return nil
 	}
@@ -92,7 +95,7 @@ func (b *booth) noteTry(path string, since time.Time) (first time.Time, err erro
 // settleTry is given how a run ended. It keeps the times only if the command is to be run again.
 func (b *booth) settleTry(ctx context.Context, err error) {
 	isCutShort := err != nil && (ctx.Err() != nil || api.ReasonOf(err).Retryable() || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, client.ErrFalseAnswer))
-	if b.disk.mark().wait(); b.isCasting() && !isCutShort {
+	if b.disk.mark().wait(); b.isCasting() && !isCutShort && b.contest == nil {
 		os.Remove(b.triedPath()) // if it stays, a later run only asks for --poll
 		if b.isChanging() {
 			os.Remove(b.beginningPath())

@@ -19,8 +19,16 @@ type ChoiceError struct {
 	// Open has their proved records.
 	Open []*api.Job
 
-	// isSure says that two gateways have just listed those.
-	isSure bool
+	// list is the one that those came from, if they came from one.
+	list *agenda
+}
+
+// DetailsPatience is how long a voter who has answers, and no ticket, may wait to hear which polls are an election's. It is none if the ledger seems to be out.
+func (e *ChoiceError) DetailsPatience() time.Duration {
+	if e != nil && e.list != nil && e.list.isOld() {
+		return 0
+	}
+	return 500 * time.Millisecond
 }
 
 func (e *ChoiceError) Error() string {
@@ -60,12 +68,12 @@ func (c *Client) OpenFor(ctx context.Context, pass client.Pass) (*Poll, error) {
 		list = c.withWitness(ctx, agendaQuery{roll: pass.Roll}, list)
 	}
 	open := begunOrAll(list.records())
+	choice := &ChoiceError{pass.Roll, open, &list}
 	if len(open) == 1 {
-		// Like the choice itself, this must not keep a voter from their ticket.
-		asking, cancel := context.WithTimeout(ctx, detailsPatience)
+		asking, cancel := context.WithTimeout(ctx, choice.DetailsPatience())
 		defer cancel()
-		if isContest, err := c.isContest(asking, open[0]); !isContest {
-			return c.openListed(ctx, list, open[0].Id, err == nil)
+		if e, err := c.electionOf(asking, open[0]); e == nil {
+			return c.openListed(ctx, list, pass, open[0].Id, err == nil)
 		}
 	}
 	if len(open) == 0 && noPoll != nil {
@@ -73,7 +81,7 @@ func (c *Client) OpenFor(ctx context.Context, pass client.Pass) (*Poll, error) {
 			return nil, noPoll
 		}
 	}
-	return nil, &ChoiceError{pass.Roll, open, list.oldMs == 0 && c.AreWitnesses(list.from)}
+	return nil, choice
 }
 
 // pollUnlessRollFrom returns nil if the number is proved to be a standing roll's, by a poll that names it.
@@ -90,7 +98,7 @@ func (c *Client) pollUnlessRollFrom(ctx context.Context, g *client.Gateway, id u
 }
 
 // openListed fetches no key that came with the list. The poll is a guess unless it is known to stand alone.
-func (c *Client) openListed(ctx context.Context, list agenda, id uint64, standsAlone bool) (*Poll, error) {
+func (c *Client) openListed(ctx context.Context, list agenda, pass client.Pass, id uint64, standsAlone bool) (*Poll, error) {
 	poll, err := pollOf(list.polls[slices.IndexFunc(list.polls, func(job client.ProvenJob) bool { return job.Record.Id == id })])
 	if err != nil || poll.crypto == nil || poll.IsProvisional {
 		if poll, err = c.OpenToVote(ctx, id); err != nil {
@@ -100,7 +108,7 @@ func (c *Client) openListed(ctx context.Context, list agenda, id uint64, standsA
 	if poll.standsAlone = standsAlone; !standsAlone || list.oldMs != 0 || !c.AreWitnesses(list.from) {
 		own := time.Now().UnixMilli()
 		theirs := cmp.Or(list.oldMs, own)
-		poll.guess = &guess{fromMs: min(own, theirs), toMs: max(own, theirs), doubted: list.doubted}
+		poll.guess = &guess{fromMs: min(own, theirs), toMs: max(own, theirs), doubted: list.doubted, cell: &pass.Group}
 		if list.oldMs == 0 {
 			poll.guess.fresh = &list
 		}

@@ -1,6 +1,7 @@
 package voting
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -9,20 +10,31 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/election"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // A member answers their contests by place. So their ballot always has them all, the closed ones too, and a
 // poll that is part of an election is never taken for the only one: the answer might be meant for another.
 
-// detailsPatience is how long the choice of a poll waits to hear whether it is part of an election. After that it is a guess.
-const detailsPatience = 500 * time.Millisecond
-
-func (c *Client) isContest(ctx context.Context, job *api.Job) (bool, error) {
+// electionOf returns nil for a poll that stands alone.
+func (c *Client) electionOf(ctx context.Context, job *api.Job) (*election.Election, error) {
 	if !election.MayBePart(job) {
-		return false, nil
+		return nil, nil
 	}
 	details, err := c.Details(ctx, job)
-	return details.GetElection() != nil, err
+	if err != nil {
+		return nil, err
+	}
+	return election.Of(job, details), nil
+}
+
+// isPartOfABallot reports whether a guessed poll turns out to be only one of its voter's contests, or may be.
+func (c *Client) isPartOfABallot(ctx context.Context, poll *Poll) (bool, error) {
+	if poll.standsAlone {
+		return false, nil
+	}
+	e, err := c.electionOf(ctx, poll.Job)
+	return e != nil && (poll.guess.cell == nil || len(e.For(*poll.guess.cell)) > 1), err
 }
 
 // A Sheet is one member's part of an election.
@@ -60,7 +72,7 @@ func isMissing(contest election.Contest) bool { return contest.Job == nil }
 // SheetFor returns that of the election which a pass's holder must mean: the one that all their roll's open polls
 // are part of. Failing that it gives a [*ChoiceError]. Choice is that of [Client.OpenFor], or nil.
 func (c *Client) SheetFor(ctx context.Context, pass client.Pass, choice *ChoiceError) (*Sheet, error) {
-	if choice == nil || !choice.isSure {
+	if choice == nil || choice.list == nil || choice.list.oldMs != 0 || !c.AreWitnesses(choice.list.from) {
 		unsealed, err := c.UnsealedOf(ctx, pass.RollID())
 		if err != nil {
 			return nil, err
@@ -71,13 +83,9 @@ func (c *Client) SheetFor(ctx context.Context, pass client.Pass, choice *ChoiceE
 		return nil, choice
 	}
 	first := choice.Open[0]
-	details, err := c.Details(ctx, first)
-	if err != nil {
-		return nil, err
-	}
-	e := election.Of(first, details)
+	e, err := c.electionOf(ctx, first)
 	if e == nil {
-		return nil, choice
+		return nil, cmp.Or[error](err, choice)
 	}
 	// No answer can be meant for a poll that would not admit it, so the details of the other constituencies are not fetched.
 	own := slices.DeleteFunc(slices.Clone(choice.Open), func(job *api.Job) bool {
@@ -92,6 +100,30 @@ func (c *Client) SheetFor(ctx context.Context, pass client.Pass, choice *ChoiceE
 		return c.SheetIn(ctx, pass, first.Id)
 	}
 	return sheetOf(e, pass)
+}
+
+// GuessSheet needs no ledger, and so no details. It takes the open polls that admit a pass for its contests, in the order
+// of their numbers. Their stubs can get tickets, but upload no ballot until the true sheet is found to be [Sheet.Like] it.
+func (c *Client) GuessSheet(ctx context.Context, pass client.Pass, choice *ChoiceError) (*Sheet, error) {
+	if choice == nil {
+		list, err := c.agendaOf(ctx, agendaQuery{roll: pass.RollID(), orOld: true})
+		if err != nil {
+			return nil, err
+		}
+		choice = &ChoiceError{Open: begunOrAll(list.records())}
+	}
+	sheet := &Sheet{Election: &election.Election{Title: "Your election", Roll: pass.RollID()}}
+	for _, job := range choice.Open {
+		if election.MayBePart(job) && records.InElectorate(job.Spec(), pass.Group) {
+			sheet.Contests = append(sheet.Contests, election.Contest{Title: job.Spec().Title, Job: job})
+		}
+	}
+	return sheet, nil
+}
+
+// Like reports whether two sheets have the same polls, in the same order.
+func (s *Sheet) Like(other *Sheet) bool {
+	return slices.EqualFunc(s.Contests, other.Contests, func(a, b election.Contest) bool { return a.Job.Id == b.Job.Id })
 }
 
 // begunOrAll leaves out the polls that open later, unless there is no other.

@@ -22,6 +22,8 @@ type guess struct {
 	fresh *agenda
 	// doubted polls must be proved to have ended, whether they are listed or not.
 	doubted []uint64
+	// cell is the voter's, if that is known.
+	cell *uint32
 }
 
 // mayMean reports whether a poll may have been open at the time, whatever has become of it since.
@@ -39,8 +41,8 @@ func (c *Client) Confirmation(poll *Poll) func(context.Context) error {
 	return func(ctx context.Context) error {
 		rivals, err := c.rivalsOf(ctx, poll)
 		var isContest bool
-		if err == nil && len(rivals) == 0 && !poll.standsAlone {
-			isContest, err = c.isContest(ctx, poll.Job)
+		if err == nil && len(rivals) == 0 {
+			isContest, err = c.isPartOfABallot(ctx, poll)
 		}
 		if len(rivals) > 0 || isContest {
 			return &ChoiceError{Roll: poll.Job.RollID(), Open: append([]*api.Job{poll.Job}, rivals...)}
