@@ -40,6 +40,11 @@ Answers go by place, so the danger is a ballot that is shorter than the voter th
 Only its details say that a poll is part of an election. We wanted to mark it in the request, but a contest for all members is an ordinary poll, of version 3.
 So an unnamed poll with details, on a standing roll, costs a voter one more call. If that takes half a second, the poll is a guess: its stub gets a ticket, and the upload waits for the answer.
 
+The first version waited for the details before it made any ballot. Gateways keep none, so with the ledger out across the close, a timely voter got no ticket in
+any contest. A wait of one second still lost a voter who began two seconds before the close. Now the command waits half a second,
+or not at all if the gateway's list is old, and then guesses the whole ballot: the open polls that admit the pass, by number. Only stubs are sent until the details
+bear that out. If they do not, as when a contest was launched a second time, the ballots are thrown away and made again. The Go library's `Sheet` still waits.
+
 ## Moves between constituencies
 
 The ledger's `unless_voted_in` covers every member in a write, and a large change is many writes that cannot be taken back. So the movers go in
@@ -51,6 +56,24 @@ takes their place in the count. Counting all who were ever in it was tried first
 
 A Go program keeps its own list, and can make a link in any group. The library refuses that only while the process that launched the election lives.
 `election audit` finds the outcome: one voter number in two contests that share no member.
+
+## Times
+
+A whole network on four cores of a crowded machine: 4 replicas, 2 gateways, 30 operators, the standard profile and committees of 21. The command ran on those cores too.
+Nine regions are of uneven size, and two have a transferable vote. A launch is timed until every contest has its key.
+
+| | Runs | The command's own CPU time |
+|---|---|---|
+| Launch, 12,000 members, 10 contests | 5.3, 4.8, 5.3 s | 1.4 to 1.6 s |
+| Launch, 120,000 members, 10 contests | 12.4, 11.6, 12.3 s | 12.0 to 12.6 s |
+| Launch, 12,000 members, 61 contests | 21.6 s | 2.4 s |
+| `vote --poll`, one contest of 10 | 0.12, 0.14, 0.15 s | |
+| `vote`, two contests of 10 | 0.18, 0.21, 0.16 s | |
+| `vote`, two contests of 61 | 0.20, 0.18, 0.20 s | |
+| Moving one member, 61 contests | 1.6 s | |
+
+The first quotes were 16,119 and 42,527, and the launches cost 16,079 and 42,463. These votes were on loopback. `vote` fetches the record and key of every open
+poll of the roll, one after another, so on a slow link 61 contests will cost it far more. That was not measured.
 
 ## Not done
 

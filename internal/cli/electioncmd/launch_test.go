@@ -15,6 +15,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 )
@@ -87,6 +88,25 @@ func TestALaunchThatIsKilledAtEveryWritePaysOnce(t *testing.T) {
 	u.Says("vote "+u.Pass("links.csv")+" Ada Chen", "your whole ballot was counted")
 	u.Refused(command.ExitError, "links.csv exists already", create)
 	u.Refused(command.ExitRefused, "no contest was cancelled", "election cancel 2")
+}
+
+func TestALaunchThatIsKilledEverLaterPaysOnce(t *testing.T) {
+	u := newUnion(t, 6, "North", "South")
+	u.Write("election.yaml", twoSeats)
+	before, quoted := u.ask("balance").Balance, u.ask("election quote election.yaml")
+	for life, isKilled := 10*time.Millisecond, true; isKilled; life += life / 8 {
+		ctx, cancel := context.WithTimeout(t.Context(), life)
+		output, err := u.Command(ctx, create+" --reference agm").CombinedOutput()
+		if isKilled = ctx.Err() != nil; err != nil && !isKilled {
+			t.Fatalf("%v: %s", err, output)
+		}
+		cancel()
+	}
+	made := u.ask(create + " --reference agm")
+	if paid := before - u.ask("balance").Balance; paid != quoted.Total || !made.Open || !slices.Equal(made.Polls, []uint64{2, 3, 4}) {
+		t.Fatalf("it was quoted at %d and cost %d, and made %+v", quoted.Total, paid, made)
+	}
+	u.Says("vote "+u.passes("links.csv")[5]+" Ada Eve", "your whole ballot was counted")
 }
 
 func TestTheSameCommandReplacesAContestThatGotNoKey(t *testing.T) {
