@@ -894,8 +894,6 @@ Many mended bugs' tests lost `Bug` from their names and nothing else, so a name 
 
 ## Five tests that the first runs of version 4's CI failed
 
-None of these changes has had a second reader.
-
 - `TestMutants` looked for a line of `troubles.go` that a new function had repeated. Its pattern is longer, and names the same line as before.
 - `TestOddDevicesAndOneLiar` failed once, for a fault of the page. Leaving a page notes a doubt about who is voting, and a device with full storage could not clear that, so it asked though the link had just been opened.
   That showed only if the first page had started before it was left. The test now waits for it, and the page takes an opened link as the answer.
@@ -904,14 +902,17 @@ None of these changes has had a second reader.
 - `TestConsole` once saved no file. It clicked the link of the tab that was already shown, and then a button of the old page while the new one was being drawn. We infer that the redrawing took the click; that was not reproduced.
   It now waits for the new page's button. Its assertions and limits are unchanged.
 
+**Second reading.** A model that wrote none of these changes, or of those below that have such a note, read their diffs and ran nothing for it. Four are as strict, and `TestOddDevicesAndOneLiar` is stricter, since it now always meets the doubt.
+Of the backend's two checks, `organising.test.js` has the one that wants `withVoters`. The other wanted the words "fewer than 5", which the module no longer has; the refusal of a new weight is still tested.
+
 ## Two motions that a page heard of one by one
 
 `TestAMeetingOnOddDevices` failed once in three crowded runs. It opened two motions and then a link, and awaited the list. The page's gateway had yet to read the second key, so the page rightly went to each motion as it opened.
 That test, and one in hall_test.go that began alike, now wait until the gateway lists both. No assertion or limit has changed.
 
-## Voters wait at two gateways, and the new pace
+**Second reading.** As strict, for what they are about. Neither now meets two motions that open one by one.
 
-None of these changes has had a second reader.
+## Voters wait at two gateways, and the new pace
 
 - `casting.TestStories`: nine endings differ, as [the rule](voters-wait-at-two.md) intends. Six only send fewer stubs. "Five of six hung" takes 121 s and not 8, far from the close. "Two swallow it" now closes at 45 s, to keep its vector short; `TestAVoterWhoseGatewaysAnswerTriesOneMoreEveryTwoMinutes` has the far close.
 - `TestOneHonestGatewayIsEnough` keeps its 120 s near the close, and for the first two gateways. Far from the close it allows two minutes more for each later one, so it is weaker there. Stories now last up to 300 s, and so do their faults. `TestOneWhoCameEarlyReachesEachGatewayNoLaterThan…` is new, and holds the last 30 s.
@@ -920,10 +921,15 @@ None of these changes has had a second reader.
 - The tests in `awaited/pauses_test.go` set the pace to 1, 3 or 10 a second. It is now at least 80, so their crowds are larger in proportion, and come slowly enough not to raise it. Their times are the same.
 - `TestOutages/TicketedAtTheClose` looks for the warning's new first sentence, which counts the voter, and no longer for a gateway's name in it. The two audits must now agree on that sentence, and not only on whether to warn. `TestEachTroubleWarnsAndNamesItsGateways` looks for the same names in `Record`, which the audit prints.
 
+**Second reading.** The stories and `TestOneHonestGatewayIsEnough` are **weaker far from the close,** as stated, because the product is slower there. The stall's tests keep their limit of a second; the harder case now rests on a model of gateways that yield.
+The bound on requests is as strict. The crowds of the pauses are larger in proportion, with the same tolerance. `TicketedAtTheClose` no longer sees a gateway's name on the page, and is stricter in what both audits must say.
+
 ## A box with much to fetch
 
 `TestBugABoxWithMuchToFetchIsNotLevelInThePromisedTime` gave a box a link on which all of a poll's ballots need 40 s, but at 2 of 3 the box owed only those that it happened to sign for.
 It failed reliably only because a box also fetched the ciphertexts of polls that had just ended. Q is now 3 of 3, so it owes them all. Its assertion and limit are unchanged.
+
+**Second reading.** Right. It is an expected failure, and now fails for the reason that it names.
 
 ## The replicas in edition 5
 
@@ -931,9 +937,9 @@ It failed reliably only because a box also fetched the ciphertexts of polls that
 - `TestPresence` counted every leaf of an operator as a change of presence. It now passes over one that changes its edition and not its presence. The counts are the same.
 - `TestAJobsLife` wants the request's leaf to have the poll's edition.
 
-## The rules take work only from boxes, and take contests
+**Second reading.** As strict. The first wants exactly edition 4, so it also holds that edition 5 waits.
 
-None of these changes has had a second reader.
+## The rules take work only from boxes, and take contests
 
 - `TestUnbuiltFieldsAreRefused` is now `TestFieldsOfEdition5AreRefusedBeforeIt`. Its cases of editions 3 and 4 stand. Edition 5 takes those fields, and `contests_test.go` has what it refuses.
 - The rules' harness relays a dealing or a share as `Work` in edition 5, hides that leaf, and makes the leader's empty calls. No scenario's text has changed. One refusal in `keygen.txt` is held only to its reason there, since a piece's verdict has no words; editions 1, 2 and now 4 hold the words.
@@ -945,32 +951,38 @@ None of these changes has had a second reader.
 - The simulation's stand-ins are pinned to edition 4.
 - The lab's checker is stricter in edition 5 about when a seal is due, and who holds work. It is looser in four ways, each of them a new rule: the key window needs the shard's quorum; a crowd that the log shows puts the last moment off; a poll may warn that it was full if it refused a ballot as `OverWeight`; and a request's own draw window replaces the network's.
 
-## Members at the boxes
+**Second reading.** As stated. Each of the checker's four allowances is tied to something in the history: the shard's faults, a `Crowded` leaf, a refusal as `OverWeight`, or the request's window. The false sum's poll must still complete.
 
-None of these changes has had a second reader.
+## Members at the boxes
 
 - `TestBugPollsSealedTogetherAllMissIfProcessorsFallShort` passed once spares stood down. Its case is now `TestSparesLeaveProcessorsThatFallShortToTheSharesThatAreNeeded`, which allows no poll to miss where it allowed two in three. The bug's test has four fifths of those processors, and still fails.
 - Two tests of `ledgerclient` call `DeliverBy` and `Submit`, which are the halves of the deleted `WriteBy`. They assert the same.
 - `TestClient/observer`'s gateway with false proofs also falsifies `AwaitShares`. In edition 5 the observer got true proofs that way, and so a true result. It must still end in `ErrFalseAnswer`.
 - `TestAWatchThatResumesAtAGatewayIsToldOfThePollsThatALossFailed` waits until the gateway has entered the new era, which ends any watch by design. Its bare stream raced with that. The assertion is the same.
 
+**Second reading.** The new test is stricter. The expected failure has a harder workload than before, so that it fails shows nothing about the old one; the new test holds that.
+
 ## Work at a box
 
 - The lab's report notes a box that runs apart as over its memory at 2 GiB, and no longer at 1. That follows docs/limits.md, since a box now has the caches that a replica had. A replica with a box inside is still held to 3 GiB.
 - `TestASpillLeavesANearlyFullDiskAlone` says that the disk is short by a function, in place of a reserve of 2⁶² bytes. Its assertion is the same.
 
-## The carrier
+**Second reading.** The spill's test is as strict. The bound on a box's memory is **looser,** on purpose, and follows the docs.
 
-None of these changes has had a second reader, and none changes an assertion.
+## The carrier
 
 - `TestAReplicaFetchesABlobOverAThinLink` and `TestAReplicaOnAThinLinkRepairsEachBlobFromOnePeer` now use a locked poll, and boxes that run apart. In edition 5 the replicas keep no other poll's dealings.
 - `TestBugAnEndedLinkChangesAVoteInEdition4` and `TestBugRestartsLoseTheWarningOfTheCapInEdition4` hold their network in edition 4, with a shard whose boxes are off. It would otherwise go on to edition 5 before the poll is requested.
+
+**Second reading.** No assertion changed. `TestAVoterWhoIsCountedWithALowerWeightLeavesNoWarning` is held in edition 4 in the same way. The two thin links no longer meet a plain poll's blobs, which edition 4 still has.
 
 ## Crowds at gateways
 
 - `TestBugAnOpeningRushLosesOtherPollsVoters` failed only for a lost ballot that was owed a receipt. It now also fails for any lost voter who began over 3 s early, which is what is left of the bug.
 - `TestChangesAndMovesRaceFaults` let a replaced pass be told `Revoked` only for a first ballot. Edition 5 refuses its changes too, so that is now allowed. In return no change may be counted that was sent after the pass was known to be replaced, which before held only for first ballots.
 - Three tests of bugs that are mended have new names, and the same assertions: `TestPollsInTheirLastMinuteShutNoOtherOut`, `TestBallotsThatBoxesRefuseKeepNoOtherPollWaiting` and `TestADeadShardsBallotsLeaveASmallGatewayRoom`.
+
+**Second reading.** The first now fails in more ways. The second allows a refusal that is the new rule, and forbids more than before.
 
 ## The trials in edition 5
 
@@ -988,6 +1000,6 @@ None of these changes has had a second reader.
 
 ## The twelfth outside check
 
-- `ledger.TestAReplicaPassesOnOnlyTheTrueWork` wanted `Unavailable` for a sum while two boxes of three lied. It now wants the true sum then, and `Unavailable` while all three lie.
+- `ledger.TestAReplicaPassesOnOnlyTheTrueWork` wanted `Unavailable` for a sum while two boxes of three lied. It now wants the true sum then, and `Unavailable` while all three lie. **Second reading:** stricter, and no false sum passes.
 - The outside check counts a poll's shard in its key window from edition 5, as the promises do. That was changed before any run had failed by it. It excuses a key that had under Q boxes, and no longer lets members be named for one. Three planted lies hold it to both.
 - `TestAPieceWaitsOnlyIfAnotherHasJustLeft` is now `TestAPollsLastPiece…`. Its polls lack only one dealing, since an earlier one now waits for the last. Its assertions are the same, and `company_test.go` bounds the new wait.
