@@ -25,6 +25,7 @@ type wire struct {
 
 	mu       sync.Mutex
 	faults   map[string]fault
+	marks    map[string][]byte
 	requests []request
 	received int
 }
@@ -70,7 +71,7 @@ func newWire(t testing.TB, gateway string) *wire {
 		out.Header().Set("Access-Control-Allow-Origin", "*")
 		out.WriteHeader(http.StatusBadGateway)
 	}
-	w := &wire{faults: map[string]fault{}}
+	w := &wire{faults: map[string]fault{}, marks: map[string][]byte{}}
 	server := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
 		if r.URL.Host != "" && r.URL.Hostname() != target.Hostname() {
 			panic(http.ErrAbortHandler) // the browser's own errands
@@ -121,17 +122,20 @@ func (w *wire) admit(r *http.Request) fault {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.requests = append(w.requests, request{method, whole, body})
-	if r.Method == http.MethodOptions {
+	if r.Method == http.MethodOptions || !bytes.Contains(whole, w.marks[method]) {
 		return nil
 	}
 	return w.faults[method]
 }
 
 // set applies a fault to a method from now on; nil mends it.
-func (w *wire) set(method string, f fault) {
+func (w *wire) set(method string, f fault) { w.setFor(method, nil, f) }
+
+// setFor is set for just the requests that have a mark in them.
+func (w *wire) setFor(method string, mark []byte, f fault) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.faults[method] = f
+	w.faults[method], w.marks[method] = f, mark
 }
 
 // sent returns the bodies of all calls of a method so far.

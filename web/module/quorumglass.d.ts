@@ -73,6 +73,46 @@ export type AgendaItem = Pick<Poll, "id" | "stage" | "title" | "opensMs" | "clos
   mayBeOld?: true;
 };
 
+/** One member's part of an election, as its contests' signed details list it. */
+export interface Election {
+  readonly id: string;
+  readonly title: string;
+  readonly description: string;
+  /** Just those that admit the member, in the ballot's order. */
+  readonly contests: Contest[];
+  /**
+   * Poll.makeBallot for each contest. Give null for one to leave out, such as one that has closed. One code serves them all.
+   * It makes none unless it can make all, and the reason is TooEarly if one has no poll.
+   */
+  makeBallots(answers: (Answer[] | null)[], change?: { code?: string; replaces?: (string | undefined)[] }): Promise<(Ballot | null)[]>;
+}
+
+export interface Contest {
+  /** Among all the election's, from 0. */
+  place: number;
+  title: string;
+  /** It lacks this if it has not been launched, or the gateways hide it. Tell the voter. */
+  poll?: Poll;
+}
+
+/** What became of one contest's ballot. With AlreadyVoted, the refusal has the receipt of the one that counts. */
+export type Fate = { receipt: Receipt; refusal?: undefined } | { refusal: Refusal; receipt?: undefined };
+
+/** Sorts a roll's lists for one member, for a page that follows Network.agenda. */
+export interface Programme {
+  /** Fetches what it takes to sort some of a list's polls, or gives up on them until the next call. It spares a poll that you give. */
+  learn(wanted: Pick<AgendaItem, "id">[], items: AgendaItem[], given?: Poll): Promise<void>;
+  /** Gives an entry for each election and each poll that stands alone, and none for others' contests. It sends nothing. */
+  sort(items: AgendaItem[]): { entries: Entry[]; unsorted: AgendaItem[] };
+  /** The election in which a poll has been learnt to be one of the member's contests. */
+  electionOf(id: number): Election | undefined;
+  /** A poll's record, if learn fetched it in the last few seconds. */
+  justFetched(id: number): Poll | undefined;
+}
+
+/** An election has the number of the member's first contest, and is whole once each of theirs is past making its key. */
+export type Entry = AgendaItem & { polls: AgendaItem[]; isWhole: boolean; isElection?: true };
+
 export interface Network {
   /** In hex. */
   readonly id: string;
@@ -90,6 +130,17 @@ export interface Network {
    * Of those that have ended it has only a standing roll's last 50, and only since the gateway began.
    */
   agenda(roll: number, options?: Following): AsyncGenerator<AgendaItem[]>;
+  /**
+   * Finds the one open election of a pass's roll, or that which a poll is part of. The reason is NotFound if there is
+   * none, or several. A contest that one gateway lacks is sought at another.
+   */
+  election(pass: string, options?: Retrying & { poll?: number }): Promise<Election>;
+  programme(pass: string): Programme;
+  /** Casts sealed ballots side by side, and gives each one's fate, whatever becomes of the others. It tells onFate of each as it comes. */
+  castAll(
+    ballots: (string | null | undefined)[],
+    options?: Omit<Casting, "tickets" | "onTickets"> & { tickets?: string[][]; onTickets?(index: number, tickets: string[]): void; onFate?(index: number, fate: Fate): void },
+  ): Promise<(Fate | null)[]>;
   /** Fetches all its options' descriptions and links, up to 1 MiB, and checks them against the signed log. After the retention they are Gone. */
   details(id: number, options?: Retrying): Promise<Detail[]>;
   /**
@@ -159,7 +210,7 @@ export interface Poll {
   /** With groups: the fewest ballots of which any sum can be had, and the fewest that go into just the same sums. Show voters both. */
   readonly groupMinimum: number;
   readonly cellMin: number;
-  /** Some option has a description or a link: see Network.details. */
+  /** It has details, which may describe its options: see Network.details. */
   readonly hasDetails: boolean;
   /** No ballot is taken before this time. It is 0 if there is none. */
   readonly opensMs: number;
@@ -193,6 +244,11 @@ export interface Poll {
   /** With that, for shutOutSentences. */
   readonly shutOutSigns?: ShutOut;
 
+  /** It has had a key, so it may have ballots. */
+  readonly hasOpened: boolean;
+
+  /** False if it is a contest for other groups of the roll. */
+  admits(voter: Voter): boolean;
   /** Names the groups in whose results a voter is counted. */
   groupsOf(voter: Voter): string[];
   /** What a voter's ballot counts in this poll, such as 1.25. A pass has it in whole units. */

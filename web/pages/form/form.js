@@ -38,8 +38,14 @@ export function answersOf(questions, draft) {
   return isWrong ? null : questions.map((question, i) => kinds[question.kind].answer(question, draft[i]));
 }
 
-/** Returns a form that edits the draft. It calls onSubmit once every question has a legal answer. A poll with no details has no fetchDetails. */
-export function ballotForm(questions, draft, { onChange, onSubmit, fetchDetails }, ...ending) {
+/** Returns a form that edits the draft. */
+export function ballotForm(questions, draft, { onSubmit, ...handlers }, ...ending) {
+  const fields = fieldsOf(questions, draft, handlers);
+  return formOf(fields, onSubmit, fields.map((field) => field.element), ending);
+}
+
+/** A poll with no details has no fetchDetails. In a form of several polls, each has its own prefix, and a title that its only question need not repeat. */
+export function fieldsOf(questions, draft, { onChange, fetchDetails, prefix = "", title = "" }) {
   const lists = questions.map((question) => new OptionList(question));
   // All are fetched at once, so that no gateway learns which option a voter reads about.
   const describe = async () => {
@@ -50,8 +56,13 @@ export function ballotForm(questions, draft, { onChange, onSubmit, fetchDetails 
   const mayBeDescribed = (question) => fetchDetails && (hasOwnOptions(question) || !questions.some(hasOwnOptions));
   // With the button always in view, the first question could pass for the only one.
   const position = (i) => questions.length > 1 && h("span.eyebrow", say("form.position", { number: i + 1, count: questions.length }), " ");
-  const fields = questions.map((question, i) =>
-    questionField(question, draft[i], { name: `q${i}`, position: position(i), onChange, rows: lists[i], describe: mayBeDescribed(question) && describe }));
+  const isTitled = ({ text }) => title && questions.length === 1 && (text === title || !text);
+  return questions.map((question, i) =>
+    questionField(question, draft[i], { name: `${prefix}q${i}`, unseenTitle: isTitled(question) && title, position: position(i), onChange, rows: lists[i], describe: mayBeDescribed(question) && describe }));
+}
+
+/** It calls onSubmit once every field has a legal answer. */
+export function formOf(fields, onSubmit, ...contents) {
   const onsubmit = (event) => {
     event.preventDefault();
     const wrong = fields.filter((field) => !field.check());
@@ -59,10 +70,10 @@ export function ballotForm(questions, draft, { onChange, onSubmit, fetchDetails 
     else onSubmit();
   };
   // With autocomplete on, a browser would keep the answers for good.
-  return h("form.stack", { onsubmit, autocomplete: "off", novalidate: true }, fields.map((field) => field.element), ending);
+  return h("form.stack", { onsubmit, autocomplete: "off", novalidate: true }, contents);
 }
 
-function questionField(question, entry, { name, position, onChange, rows, describe }) {
+function questionField(question, entry, { name, unseenTitle, position, onChange, rows, describe }) {
   const kind = kinds[question.kind];
   const problem = h("p.problem", { id: `${name}-problem`, role: "alert" });
   const check = () => {
@@ -77,7 +88,7 @@ function questionField(question, entry, { name, position, onChange, rows, descri
     if (problem.textContent || kind.complaint(question, entry)?.isUrgent) check();
   };
   const element = h("fieldset.card", { id: name, "aria-describedby": `${name}-hint ${name}-problem` },
-    h("legend", position, titleOf(question)),
+    unseenTitle ? h("legend.unseen", unseenTitle) : h("legend", position, titleOf(question)),
     h("div.stack.tight",
       question.description && h("p.description", { dir: "auto" }, question.description),
       h("p.muted.small", { id: `${name}-hint` }, instruction(question)),
@@ -97,10 +108,10 @@ function titleOf(question) {
   return quoted(question.text || say("form.yourAnswer"));
 }
 
-/** Repeats the voter's answers in words. */
-export function answerList(questions, answers) {
+/** Repeats the voter's answers in words. Under a title, the only question need not repeat that. */
+export function answerList(questions, answers, title = "") {
   return h("dl.answers", questions.map((question, i) => [
-    h("dt", titleOf(question)),
+    h(title && questions.length === 1 && [title, ""].includes(question.text) ? "dt.unseen" : "dt", titleOf(question)),
     kinds[question.kind].lines(question, answers[i]).map((line) => h("dd", line)),
   ]));
 }

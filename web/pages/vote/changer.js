@@ -9,6 +9,7 @@ export class Changer {
   #network;
   #drawer;
   #pass;
+  #newCode;
   /** @type {string | undefined} The one that this page has used, in case the drawer cannot keep it. */
   #code;
   /** @type {{sealed?: string, turn: number, code: string} | undefined} Set while a change is being made. Of a ballot that has not come, the turn is the least that it can be. */
@@ -18,8 +19,10 @@ export class Changer {
    * @param {Network} network
    * @param {import("./storage.js").Drawer} drawer
    * @param {string} pass
+   * @param {() => string} [newCode]
    */
-  constructor(network, drawer, pass) {
+  constructor(network, drawer, pass, newCode = newChangeCode) {
+    this.#newCode = newCode;
     this.#network = network;
     this.#drawer = drawer;
     this.#pass = pass;
@@ -42,7 +45,7 @@ export class Changer {
   /** Returns what Poll.makeBallot takes. A new code is kept before any ballot can have it. @param {Poll} poll */
   termsIn(poll) {
     if (this.#parent) return { code: this.#parent.code, replaces: this.#parent.sealed };
-    if (poll.changes > 0) this.#keep(this.code ?? newChangeCode());
+    if (poll.changes > 0) this.#keep(this.code ?? this.#newCode());
     return { code: this.#code };
   }
 

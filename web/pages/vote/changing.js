@@ -10,6 +10,7 @@ import { live, show } from "./frame.js";
  * @property {boolean} isOpen
  * @property {() => Promise<void>} [begin] only if this tab has the link
  * @property {string} [code] only if this device has it
+ * @property {{code: string, titles: unknown}[]} [moreCodes] for contests that were cast with another
  * @property {() => void} forgetCode
  */
 
@@ -27,7 +28,7 @@ export function unseenOffer({ goOn }) {
 }
 
 /** @param {Offer} offer */
-export function changeCard({ isFinal, isOpen, begin, code, forgetCode }) {
+export function changeCard({ isFinal, isOpen, begin, code, moreCodes = [], forgetCode }) {
   if (isFinal || !isOpen) return h("p.muted.small", { id: "standing" }, say(isFinal ? "change.final" : "change.unless"));
   const button = h("button.wide", { id: "change-vote", onclick: () => begin && pressed(button, begin) }, say("change.begin"));
   return h("section.card.stack.tight",
@@ -37,6 +38,7 @@ export function changeCard({ isFinal, isOpen, begin, code, forgetCode }) {
     begin && code && [
       h("h2", say("change.code")),
       h("code.command.change-code", { id: "code" }, code),
+      moreCodes.map((other) => [h("h3", other.titles), h("code.command.change-code", other.code)]),
       h("p.muted.small", say("change.code.text")),
     ],
     code && h("button.wide", { id: "forget-code", onclick: () => confirm(say("change.forget.sure")) && forgetCode() }, say("change.forget")),
@@ -51,8 +53,9 @@ export function changingNotice(keep) {
 /**
  * @param {(code: string) => Promise<void>} attempt shows another screen, unless the code is wrong
  * @param {() => void} keep
+ * @param {() => HTMLElement} [above] says which contests it is for
  */
-export function askForCode(attempt, keep) {
+export function askForCode(attempt, keep, above) {
   show("code", () => {
     const attributes = { id: "given-code", dir: "ltr", required: true, autocomplete: "off", autocapitalize: "characters", spellcheck: "false", "aria-describedby": "wrong-code" };
     const field = /** @type {HTMLInputElement} */ (h("input", attributes));
@@ -67,7 +70,7 @@ export function askForCode(attempt, keep) {
       });
     };
     return [
-      { heading: say("change.ask"), lead: say("change.ask.text") },
+      { above: above?.(), heading: say("change.ask"), lead: say("change.ask.text") },
       h("form.card.stack", { onsubmit }, h("label.field", say("change.code"), field), problem, button, live(unseenOffer)),
       h("button.wide", { id: "keep", onclick: keep }, say("change.keep")),
     ];

@@ -1,30 +1,44 @@
-// One link's way through the polls of a standing roll. Each has a booth, which the hall opens when that disturbs nobody.
+// One link's way through the polls of a standing roll. Each has a booth, and an election one for all its contests, which the hall opens when that disturbs nobody.
 
 import { Booth } from "./booth.js";
 import { checkClock, now } from "./clock.js";
+import { Contests } from "./election/contests.js";
 import { isBusySending, setHall } from "./frame.js";
 import { agenda } from "./meeting.js";
 import { followWhileShown } from "./news.js";
 import { opening } from "./screens.js";
-import { addressOf, Drawer, offeredPolls, rememberOffered, stateAt, withPastPolls } from "./storage.js";
+import { addressOf, Drawer, offeredPolls, pastPolls, rememberOffered, stateAt, withPastPolls } from "./storage.js";
 
-/** @import { AgendaItem, Network, Poll, Voter } from "../../module/quorumglass.js" */
+/** @import { AgendaItem, Entry, Network, Poll, Voter } from "../../module/quorumglass.js" */
 
 /** A list comes at least this often. */
 const longestTimerMs = 60_000;
+
+/** @param {AgendaItem} item */
+const isOver = ({ stage }) => stage === "Complete" || stage === "Failed";
+/** @param {Entry[]} entries */
+const pollsOf = (entries) => entries.flatMap(({ polls }) => polls.map(({ id }) => id));
 
 export class Hall {
   #network;
   #holder;
   #pass;
   #person;
-  /** @type {AgendaItem[] | undefined} */
+  #programme;
+  /** The gateway's last list. @type {AgendaItem[]} */
+  #listed = [];
+  /** What that has for this link. @type {Entry[] | undefined} */
   #items;
+  /** And what is not yet known to be for it. @type {AgendaItem[]} */
+  #unsorted = [];
+  #isSortingPast = false;
   /** The polls that this tab has shown, or listed as open. None takes over the page twice. @type {Set<number>} */
   #offered = new Set(offeredPolls());
-  /** @type {Booth | undefined} Without one, the list is shown. */
+  /** @type {Booth | Contests | undefined} Without one, the list is shown. */
   #booth;
   #boothPoll = 0;
+  /** Settles once the booth is known to be one poll's or an election's. @type {Promise<void> | undefined} */
+  #opening;
   #isCutOff = false;
   /** @type {boolean | undefined} Set once it has been asked. */
   #isWithdrawn;
@@ -42,23 +56,51 @@ export class Hall {
     this.#holder = holder;
     this.#pass = pass;
     this.#person = person;
+    this.#programme = network.programme(pass);
   }
 
   /** @param {Poll} [poll] the one that the address names, if any */
   async enter(poll) {
-    if (poll) this.#open(poll.id, { poll });
+    if (poll) this.#open(poll.id, { poll }, poll.hasDetails);
     this.#draw();
     const onRetry = () => {
       this.#isCutOff = true;
       this.#draw();
     };
-    await followWhileShown(this.#network, this.#holder.poll, { onRetry }, (items) => {
-      const isLive = Boolean(this.#items);
-      [this.#items, this.#isCutOff] = [withPastPolls(this.#network, this.#holder.poll, items), false];
-      this.#booth?.hear(items);
-      this.#offer(isLive);
-      if (items.some(({ stage, opensMs }) => stage === "Voting" && opensMs > 0)) checkClock().then(() => this.#offer(isLive));
-    });
+    await followWhileShown(this.#network, this.#holder.poll, { onRetry }, (items) => this.#hear(items));
+  }
+
+  /** @param {AgendaItem[]} items */
+  async #hear(items) {
+    [this.#listed, this.#isCutOff] = [items, false];
+    this.#booth?.hear(items);
+    // A poll that has its key is fetched at once anyway, and its booth is given this record.
+    await this.#programme.learn(items.filter(({ stage }) => stage === "Voting"), items);
+    await this.#opening;
+    if (items !== this.#listed) return;
+    const isLive = Boolean(this.#items);
+    this.#sort();
+    if (this.#booth instanceof Contests) this.#booth.takeNewContests(items);
+    this.#offer(isLive);
+    if (items.some(({ stage, opensMs }) => stage === "Voting" && opensMs > 0)) checkClock().then(() => this.#offer(isLive));
+  }
+
+  #sort() {
+    const { entries, unsorted } = this.#programme.sort(this.#listed);
+    this.#items = withPastPolls(this.#network, this.#holder.poll, entries);
+    this.#unsorted = unsorted.filter(({ stage }) => stage === "Drawing" || stage === "KeyGen" || stage === "Voting");
+  }
+
+  /** Only the list needs the polls that have closed, and a device fetches each once. */
+  async #sortPast() {
+    const seen = new Set(pollsOf(pastPolls(this.#network, this.#holder.poll)));
+    const closed = this.#programme.sort(this.#listed).unsorted.filter((item) => item.stage === "Decrypting" || (isOver(item) && !seen.has(item.id)));
+    if (this.#isSortingPast || closed.length === 0) return;
+    this.#isSortingPast = true;
+    await this.#programme.learn(closed, this.#listed);
+    this.#isSortingPast = false;
+    this.#sort();
+    this.#draw();
   }
 
   /**
@@ -67,7 +109,8 @@ export class Hall {
    */
   goTo(voter) {
     const isList = voter?.poll === this.#holder.poll;
-    if (voter?.serial !== this.#holder.serial || !(isList || this.#items?.some(({ id }) => id === voter.poll))) return false;
+    const entry = this.#items?.find(({ polls }) => polls.some(({ id }) => id === voter?.poll));
+    if (voter?.serial !== this.#holder.serial || !(isList || entry)) return false;
     if (isBusySending() && this.#booth?.hasUnsavedBallot) {
       history.replaceState(stateAt(0), "", this.#addressOf(this.#boothPoll));
       return true;
@@ -76,7 +119,7 @@ export class Hall {
     history.replaceState(stateAt(history.state?.step), "");
     if (!isList) {
       this.#person.askIfShared();
-      this.#open(voter.poll, {});
+      this.#open(voter.poll, {}, entry?.isElection && !this.#programme.electionOf(voter.poll));
     }
     this.#offer();
     return true;
@@ -84,7 +127,7 @@ export class Hall {
 
   #leaveBooth() {
     this.#booth?.leave();
-    this.#booth = undefined;
+    [this.#booth, this.#opening] = [undefined, undefined];
   }
 
   /**
@@ -93,36 +136,67 @@ export class Hall {
    */
   #offer(isLive) {
     const voting = (this.#items ?? []).filter(({ stage }) => stage === "Voting");
-    const fresh = this.#due().filter(({ id }) => !this.#offered.has(id));
-    if (fresh.some((item) => !this.#booth?.isBusy || (isLive && this.#booth.yieldsTo(item)))) {
+    // An election that is still being launched does not take over an open page.
+    const fresh = this.#due().filter((entry) => (entry.isWhole || !isLive) && !this.#isInBooth(entry) && pollsOf([entry]).some((id) => !this.#offered.has(id)));
+    if (!this.#opening && fresh.some((item) => !this.#booth?.isBusy || (isLive && this.#booth.yieldsTo(item)))) {
       this.#leaveBooth();
       if (isLive) this.#person.askIfShared();
-      this.#note(fresh.map(({ id }) => id));
+      this.#note(pollsOf(fresh));
       history.replaceState(stateAt(0), "", this.#addressOf(fresh.length === 1 ? fresh[0].id : this.#holder.poll));
       if (fresh.length === 1) this.#open(fresh[0].id, { isNew: isLive });
     }
+    this.#note(pollsOf((this.#items ?? []).filter((entry) => entry.isElection && this.#isInBooth(entry))));
     this.#draw();
+    if (!this.#booth && !this.#opening) this.#sortPast();
     clearTimeout(this.#nextOpening);
     const waitMs = Math.min(...voting.map(({ opensMs }) => opensMs - now()).filter((ms) => ms > 0));
     if (waitMs < longestTimerMs) this.#nextOpening = setTimeout(() => this.#offer(true), waitMs);
   }
 
-  /** @type {(id: number, known: {poll?: Poll, isNew?: boolean}) => void} */
-  #open(id, known) {
+  /** @type {(id: number, known: {poll?: Poll, isNew?: boolean}, mayBeOfAnElection?: boolean) => void} */
+  #open(id, known, mayBeOfAnElection) {
     this.#note([id]);
     this.#boothPoll = id;
+    opening(); // the last poll's screen must not stay, with its buttons dead
+    if (!mayBeOfAnElection) return this.#enterBooth(id, known);
+    const learning = this.#programme.learn([{ id }], this.#listed, known.poll).then(() => {
+      if (this.#opening !== learning) return;
+      this.#opening = undefined;
+      this.#enterBooth(id, known);
+      this.#draw();
+    });
+    this.#opening = learning;
+  }
+
+  /** @type {(id: number, known: {poll?: Poll, isNew?: boolean}) => void} */
+  #enterBooth(id, { poll, isNew }) {
     const onWithdrawn = () => {
       this.#isWithdrawn = true;
       this.#draw();
     };
-    this.#booth = new Booth(this.#network, { ...this.#holder, poll: id }, this.#pass, { ...known, isInHall: true, onWithdrawn });
-    opening(); // the last poll's screen must not stay, with its buttons dead
+    /** @type {import("./election/contests.js").MakeBooth} */
+    const boothOf = (of, more) => {
+      // A record from before the list's last news would show a poll as about to open, or as open still.
+      const fetched = this.#programme.justFetched(of);
+      const isCurrent = !this.#listed.some((item) => item.id === of && item.stage !== fetched?.stage);
+      const given = of === poll?.id ? poll : isCurrent ? fetched : undefined;
+      return new Booth(this.#network, { ...this.#holder, poll: of }, this.#pass, { poll: given, isNew, isInHall: true, onWithdrawn, ...more });
+    };
+    const election = this.#programme.electionOf(id);
+    this.#booth = election ? new Contests(election, boothOf) : boothOf(id, {});
     this.#booth.enter();
+  }
+
+  /** A contest that was opened alone, for want of its details, is not its election. @param {Entry} entry */
+  #isInBooth({ polls, isElection }) {
+    const isRightKind = this.#opening || (this.#booth && this.#booth instanceof Contests === Boolean(isElection));
+    return Boolean(isRightKind) && polls.some(({ id }) => id === this.#boothPoll);
   }
 
   /** The polls that await this link's vote. */
   #due() {
-    return (this.#items ?? []).filter(({ id, stage, opensMs }) => !this.#isWithdrawn && stage === "Voting" && opensMs <= now() && !this.#hasVoted(id));
+    const awaits = (/** @type {AgendaItem} */ { id, stage, opensMs }) => stage === "Voting" && opensMs <= now() && !this.#hasVoted(id);
+    return (this.#items ?? []).filter(({ polls }) => !this.#isWithdrawn && polls.some(awaits));
   }
 
   /** A booth learns this from its poll. The list has only the roll to go by. */
@@ -151,10 +225,14 @@ export class Hall {
   }
 
   #draw() {
-    const due = this.#due().filter(({ id }) => this.#booth && id !== this.#boothPoll).map((item) => ({ ...item, address: this.#addressOf(item.id) }));
-    setHall({ address: this.#booth && this.#addressOf(this.#holder.poll), due, isCutOff: this.#isCutOff, isWithdrawn: this.#isWithdrawn });
-    if (this.#booth) return;
+    const isAway = Boolean(this.#booth ?? this.#opening);
+    const allDue = this.#due();
+    const due = allDue.filter((entry) => isAway && !this.#isInBooth(entry)).map((item) => ({ ...item, address: this.#addressOf(item.id) }));
+    setHall({ address: isAway && this.#addressOf(this.#holder.poll), due, isCutOff: this.#isCutOff, isWithdrawn: this.#isWithdrawn });
+    if (isAway) return;
     this.#checkLink();
-    agenda(this.#items?.map((item) => ({ ...item, address: this.#addressOf(item.id), hasVoted: this.#hasVoted(item.id) })), () => this.#person.leave());
+    const hasVoted = (/** @type {Entry} */ { isWhole, polls }) => isWhole && polls.every(({ id }) => this.#hasVoted(id));
+    const lineOf = (/** @type {Entry} */ entry) => ({ ...entry, address: this.#addressOf(entry.id), hasVoted: hasVoted(entry), isDue: allDue.includes(entry) });
+    agenda(this.#items?.map(lineOf), this.#unsorted.length > 0, () => this.#person.leave());
   }
 }

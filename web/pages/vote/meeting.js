@@ -7,7 +7,7 @@ import { isShowing, live, show, tell } from "./frame.js";
 import { warningOf } from "./warning.js";
 
 /** @import { AgendaItem, QuestionResult, Result } from "../../module/quorumglass.js" */
-/** @typedef {AgendaItem & {address: string, hasVoted: boolean}} Entry */
+/** @typedef {AgendaItem & {address: string, hasVoted: boolean, isDue: boolean}} Entry */
 
 /** @param {Entry} entry */
 function stateOf({ stage, opensMs, closesMs }) {
@@ -16,10 +16,9 @@ function stateOf({ stage, opensMs, closesMs }) {
   return say(stage === "Complete" ? "result" : stage === "Failed" ? "failed" : "counting");
 }
 
-/** @type {(entry: Entry, isWithdrawn?: boolean) => HTMLElement} */
-function line(entry, isWithdrawn) {
-  const { id, title, stage, opensMs, address, hasVoted } = entry;
-  const isDue = stage === "Voting" && opensMs <= now() && !hasVoted && !isWithdrawn;
+/** @param {Entry} entry */
+function line(entry) {
+  const { id, title, address, hasVoted, isDue } = entry;
   return h("li", h("a.card.stack.tight", { href: address },
     h("strong", quoted(title || say("poll.numbered", { poll: String(id) }))),
     h("span.muted.small", stateOf(entry), hasVoted && ` · ${say("agenda.voted")}`),
@@ -29,15 +28,17 @@ function line(entry, isWithdrawn) {
 
 /**
  * @param {Entry[] | undefined} entries none until a gateway has answered
+ * @param {boolean} isOneComing whether there is a poll that is not yet known to be for this link
  * @param {() => void} leave
  */
-export function agenda(entries, leave) {
-  tell({ entries });
+export function agenda(entries, isOneComing, leave) {
+  tell({ entries, isOneComing });
   if (isShowing("agenda")) return;
-  /** @param {{entries?: Entry[], hall: {isWithdrawn?: boolean}}} news */
-  const list = ({ entries, hall: { isWithdrawn } }) => [
+  /** @param {{entries?: Entry[], isOneComing: boolean, hall: {isWithdrawn?: boolean}}} news */
+  const list = ({ entries, isOneComing, hall: { isWithdrawn } }) => [
     isWithdrawn && notice("warn", say("refused.Revoked"), say("refused.Revoked.text")),
-    entries && (entries.length > 0 ? h("ul.agenda.stack", entries.map((entry) => line(entry, isWithdrawn))) : notice("busy", say("agenda.none"))),
+    isOneComing && notice("busy", say("agenda.coming")),
+    entries && (entries.length > 0 ? h("ul.agenda.stack", entries.map(line)) : !isOneComing && notice("busy", say("agenda.none"))),
     !isWithdrawn && h("p.muted.small", say("agenda.secret")),
   ];
   show("agenda", () => [
@@ -68,13 +69,13 @@ function figuresOf({ kind, options, blank }) {
   return facts(...options.map((row) => [name(row.option), figure(row)]), blank && [say("pick.leftBlank"), sayNumber(blank)]);
 }
 
-/** @param {Result} result */
-export function resultCard(result) {
-  return h("section.card.stack.tight", { id: "result" },
+/** @type {(result: Result, id?: string) => HTMLElement} */
+export function resultCard(result, id = "result") {
+  return h("section.card.stack.tight", { id },
     h("h2", say("result"), result.title && [" · ", quoted(result.title)]),
     result.quorum_met === false && notice("warn", say("result.noQuorum")),
     (result.shut_out || result.full) && notice("warn", warningOf(result.shut_out, result.full)),
-    result.questions.map((question) => [question.text && h("h3", quoted(question.text)), verdictOf(question, result.quorum_met), figuresOf(question)]),
+    result.questions.map((question) => [question.text && (id === "result" || question.text !== result.title) && h("h3", quoted(question.text)), verdictOf(question, result.quorum_met), figuresOf(question)]),
     h("p.muted.small", say("result.turnout", result), " ", result.weight !== result.ballots && [say("result.weighted", result), " "], say("result.checked"), " ", h("a", { href: `/results/${result.poll}`, target: "_blank" }, say("result.more"))),
   );
 }

@@ -19,25 +19,25 @@ export { tell } from "./frame.js";
 /** How long Cast ignores taps, so that one meant for the last screen's button does not cast. */
 const settleMs = 500;
 
-const eyebrow = (text) => h("p.eyebrow", text);
-const titleOf = (poll) => quoted(poll.title || say("poll.numbered", { poll: String(poll.id ?? "") }));
-const pollLink = (id, key) => h("a.button", { href: `/results/${id}` }, say(key));
-const dock = (status, ...contents) => h("div.dock", h("p", status), contents);
-const whyFailed = ({ failure, maySetAside, shutOutSigns }) => say(failure === "Cancelled" && maySetAside ? "failed.setAside" : canSay(`failed.${failure}`) ? `failed.${failure}` : "failed.network") + (shutOutSigns ? ` ${warningOf(shutOutSigns)}.` : "");
-const notCast = (poll, isChange) => say(poll.isPreview ? "preview" : isChange ? "change.notCast" : "notCast");
+export const eyebrow = (text) => h("p.eyebrow", text);
+export const titleOf = (poll) => quoted(poll.title || say("poll.numbered", { poll: String(poll.id ?? "") }));
+export const pollLink = (id, key) => h("a.button", { href: `/results/${id}` }, say(key));
+export const dock = (status, ...contents) => h("div.dock", h("p", status), contents);
+export const whyFailed = ({ failure, maySetAside, shutOutSigns }) => say(failure === "Cancelled" && maySetAside ? "failed.setAside" : canSay(`failed.${failure}`) ? `failed.${failure}` : "failed.network") + (shutOutSigns ? ` ${warningOf(shutOutSigns)}.` : "");
+export const notCast = (poll, isChange) => say(poll.isPreview ? "preview" : isChange ? "change.notCast" : "notCast");
 
-function folded(summary, ...contents) {
+export function folded(summary, ...contents) {
   return h("details.card", h("summary", summary), h("div.stack", contents));
 }
 
 /** Its title says what matters. Unfolded, two of these would fill a phone's first screen. */
 const foldedNotice = (tone, title, text) => h(`div.notice.${tone}`, h("details", h("summary", title), text));
 
-function fingerprint(hex, explanation) {
-  return h("section.fingerprint.stack.tight", h("h2", say("fingerprint")), digits(hex), h("p.muted.small", explanation));
+export function fingerprint(hex, explanation, contest = "") {
+  return h("section.fingerprint.stack.tight", h("h2", say("fingerprint"), contest && [" · ", quoted(contest)]), digits(hex), h("p.muted.small", explanation));
 }
 
-function organiserOf({ organiser, contact } = {}) {
+export function organiserOf({ organiser, contact } = {}) {
   const href = /^https:\/\/\S+$/.test(contact) ? contact : /^[^\s@?&]+@[^\s@?&]+$/.test(contact) && `mailto:${contact}`;
   return [
     organiser && [say("poll.organiser"), quoted(organiser)],
@@ -46,18 +46,18 @@ function organiserOf({ organiser, contact } = {}) {
 }
 
 /** What a voter must know of when their ballot can come. */
-function timing({ stage = "Voting", opensMs, closesMs, earliestCloseMs, moves = [] }) {
+export function timing({ stage = "Voting", opensMs, closesMs, earliestCloseMs, moves }) {
   if (stage !== "Voting") return notice("warn", say("refused.TooLate"));
   const isAnyTime = earliestCloseMs <= Math.max(now(), opensMs);
   return [
     opensMs > now() && notice("warn", say("refused.TooEarly"), say("poll.opens", { date: sayDate(opensMs) })),
-    moves.length > 0 && notice("warn", say("poll.moved"), say("poll.moved.text", { date: sayDate(closesMs) })),
+    moves?.length > 0 && notice("warn", say("poll.moved"), say("poll.moved.text", { date: sayDate(closesMs) })),
     earliestCloseMs < closesMs && notice("plain", isAnyTime ? say("poll.voteNow") : say("poll.voteBy", { date: sayDate(earliestCloseMs) }), say(isAnyTime ? "poll.voteNow.text" : "poll.voteBy.text")),
   ];
 }
 
 /** How a standing roll's poll goes on, once the voter has had their turn. */
-const outcome = ({ hall, result, isCounting, isLocked }) => hall && (result ? resultCard(result) : isCounting && notice("busy", say(isLocked ? "locked" : "counting")));
+export const outcome = ({ hall, result, isCounting, isLocked }) => hall && (result ? resultCard(result) : isCounting && notice("busy", say(isLocked ? "locked" : "counting")));
 
 export function unreachable() {
   show("unreachable", () => [{ heading: say("refused.Unavailable") }, notice("busy", say("stillTrying"), say("checkConnection")), live(unseenOffer)]);
@@ -71,48 +71,74 @@ export function aboutToOpen(poll) {
   show("waiting", () => [{ above: eyebrow(titleOf(poll)), heading: say("waiting") }, notice("busy", say("waiting.text"))]);
 }
 
-export function questions(poll, voter, draft, { onSubmit, keep, goOn, ...handlers }) {
+const isRanked = (poll) => poll.questions.some(({ kind }) => kind === "stv");
+
+/** What a voter is told above a poll's questions, but for its times. */
+export function standingIn(poll, voter) {
   const weight = poll.weightOf(voter);
-  const isRanked = poll.questions.some(({ kind }) => kind === "stv");
-  const secrecy = isRanked ? "questions.secretRanked" : poll.groups.length > 0 ? "questions.secretInGroups" : "questions.secret";
+  return [
+    poll.groups.length > 0 && [say("poll.group"), poll.groupsOf(voter).map((group, i) => [i > 0 && " · ", quoted(group)])],
+    weight !== 1 && [say("poll.weight"), say("poll.weight.value", { weight })],
+  ];
+}
+
+export const cautionsOf = (poll, voter) => [
+  (poll.isWeighted || poll.weightOf(voter) !== 1) && foldedNotice("warn", say("weighted"), say("weighted.text")),
+  poll.hasLock && notice("plain", say("locked")),
+  isRanked(poll) && foldedNotice("warn", say("ranked"), say("ranked.text")),
+  poll.groups.length > 0 && poll.cellMin > 0 && foldedNotice("plain", say("grouped"), say("grouped.text", poll)),
+];
+
+/** Of several polls, it says what holds for the least secret. */
+export function secrecyOf(...polls) {
+  const secrecy = polls.some(isRanked) ? "questions.secretRanked" : polls.some(({ groups }) => groups.length > 0) ? "questions.secretInGroups" : "questions.secret";
+  const [weakest] = [...polls].sort((a, b) => a.threshold - b.threshold);
+  return h("p.muted.small", say(secrecy), " ", weakest.threshold && say("questions.trust", weakest));
+}
+
+export function reviewButton(onSubmit) {
+  const button = h("button.primary", { id: "encrypt" }, say("questions.review"));
+  const submit = async () => {
+    if (button.ariaDisabled === "true") return;
+    Object.assign(button, { ariaDisabled: "true", textContent: say("questions.encrypting") });
+    await onSubmit();
+  };
+  return { button, submit };
+}
+
+export function questions(poll, voter, draft, { onSubmit, keep, goOn, ...handlers }) {
   show("questions", () => {
-    const button = h("button.primary", { id: "encrypt" }, say("questions.review"));
-    const submit = async () => {
-      if (button.ariaDisabled === "true") return;
-      Object.assign(button, { ariaDisabled: "true", textContent: say("questions.encrypting") });
-      await onSubmit();
-    };
+    const { button, submit } = reviewButton(onSubmit);
     return [
       { above: eyebrow(say("questions.step")), heading: titleOf(poll) },
       poll.description && h("p.description", { dir: "auto" }, poll.description),
       keep ? changingNotice(keep) : unseenOffer({ goOn }),
       live(({ poll: latest = poll }) => [
-        facts(
-          ...organiserOf(poll),
-          latest.closesMs > 0 && [say("poll.closes"), sayDate(latest.closesMs)],
-          poll.groups.length > 0 && [say("poll.group"), poll.groupsOf(voter).map((group, i) => [i > 0 && " · ", quoted(group)])],
-          weight !== 1 && [say("poll.weight"), say("poll.weight.value", { weight })],
-        ),
+        facts(...organiserOf(poll), latest.closesMs > 0 && [say("poll.closes"), sayDate(latest.closesMs)], ...standingIn(poll, voter)),
         timing(latest),
       ]),
-      (poll.isWeighted || weight !== 1) && foldedNotice("warn", say("weighted"), say("weighted.text")),
-      poll.hasLock && notice("plain", say("locked")),
-      isRanked && foldedNotice("warn", say("ranked"), say("ranked.text")),
-      poll.groups.length > 0 && poll.cellMin > 0 && foldedNotice("plain", say("grouped"), say("grouped.text", poll)),
+      cautionsOf(poll, voter),
       ballotForm(poll.questions, draft, { ...handlers, onSubmit: submit }, dock(notCast(poll, keep), button)),
-      h("p.muted.small", say(secrecy), " ", poll.threshold && say("questions.trust", poll)),
+      secrecyOf(poll),
     ];
   });
 }
 
+export function castButton(cast) {
+  const button = h("button.primary", { id: "cast", "aria-disabled": "true", onclick: () => button.ariaDisabled === "true" || cast() }, say("review.cast"));
+  if (cast) setTimeout(() => (button.ariaDisabled = "false"), settleMs);
+  return button;
+}
+
+export const doubtNotice = (doubt) => doubt && notice("warn", say(doubt === "first" ? "notCast" : "change.notCast"), say(doubt === "first" ? "change.first" : "change.overtaken"));
+
 /** A preview has no ballot, and nothing to cast. Nor is there a ballot yet of a change whose parent has not come. */
 export function review(poll, answers, ballot, { cast, change, challenge, doubt, keep, changesLeft = poll.changes }) {
   show("review", () => {
-    const button = h("button.primary", { id: "cast", "aria-disabled": "true", onclick: () => button.ariaDisabled === "true" || cast() }, say("review.cast"));
-    if (cast) setTimeout(() => (button.ariaDisabled = "false"), settleMs);
+    const button = castButton(cast);
     return [
       { above: eyebrow(say("review.step")), heading: say("review"), lead: say(changesLeft > 0 ? "review.changeable" : "review.text", { changesLeft }) },
-      doubt && notice("warn", say(doubt === "first" ? "notCast" : "change.notCast"), say(doubt === "first" ? "change.first" : "change.overtaken")),
+      doubtNotice(doubt),
       live(({ poll: latest = poll }) => (doubt === "first" && latest.closesMs <= now() ? notice("warn", say("refused.TooLate")) : timing(latest))),
       h("div.card.stack", h("h2", titleOf(poll)), answerList(poll.questions, answers)),
       dock(notCast(poll, changesLeft < poll.changes), banner(true), button),
@@ -150,10 +176,14 @@ export function sending(poll, state, { isSaved, isEarlier = false }) {
   ]);
 }
 
-const saveReceipt = (poll, { serial, turn, file }) => download(`poll-${poll.id}-serial-${serial}${turn > 0 ? `-change-${turn}` : ""}.receipt.json`, "application/json", file);
+export const saveReceipt = (poll, { serial, turn, file }) => download(`poll-${poll.id}-serial-${serial}${turn > 0 ? `-change-${turn}` : ""}.receipt.json`, "application/json", file);
 
 /** Whether a kind of receipt has the green tick. */
 export const isGood = (kind) => kind === "counted" || kind === "found";
+
+/** Returns the keys of a receipt's heading and of what follows it. */
+export const wordsOfReceipt = (kind, { turn = 0 }, { offer, isInHall }) =>
+  [kind === "counted" && turn > 0 ? "changed" : kind, isGood(kind) ? (isInHall ? "counted.stay" : "counted.text") : kind === "used" && offer ? "used.changeable" : `${kind}.text`];
 
 /** If this is not the ballot of the voter's latest answers, the kind is "used", "replaced", "unchanged" or "unsent".
  * It is "stands" if it is too late to begin a change, and "earlier" if the reader may be another voter.
@@ -162,9 +192,9 @@ export const isGood = (kind) => kind === "counted" || kind === "found";
 export function receipt(kind, poll, { serial, turn = 0, countedMs, fingerprint: hex, file }, { offer = /** @type {object | false} */ (false), isInHall }) {
   const save = () => saveReceipt(poll, { serial, turn, file });
   const address = location.origin + addressOf({ poll: poll.id, serial });
-  const lead = isGood(kind) ? (isInHall ? "counted.stay" : "counted.text") : kind === "used" && offer ? "used.changeable" : `${kind}.text`;
+  const [heading, lead] = wordsOfReceipt(kind, { turn }, { offer, isInHall });
   show(kind, () => [
-    { above: isGood(kind) && h("div.seal"), heading: say(kind === "counted" && turn > 0 ? "changed" : kind), lead: say(lead, { serial: String(serial) }) },
+    { above: isGood(kind) && h("div.seal"), heading: say(heading), lead: say(lead, { serial: String(serial) }) },
     live(({ poll: latest = poll, ...news }) => [latest.failure && notice("warn", say("failed"), whyFailed(latest)), outcome(news)]),
     offer && changeCard(offer),
     h("div.card.stack.tight",
@@ -195,16 +225,20 @@ export function failed(poll) {
 }
 
 /** A reload with no connection would give the browser's own error page, and lose this one. */
-async function reloadIfReachable() {
+export async function reloadIfReachable() {
   tell({ isOffline: false });
   await fetch("/vote", { method: "HEAD", cache: "no-store" }).then(() => location.reload(), () => tell({ isOffline: true }));
 }
 
-export function refused(error, poll, tryAgain = reloadIfReachable) {
-  const key = `refused.${error.wasReset ? "Reset" : error.standingRoll ? "NeedsLink" : error.wasLookedUp ? "Uncounted" : wordsFor(error.reason)}`;
+export function wordsOfRefusal(error) {
+  const key = `refused.${error.wasReset ? "Reset" : error.standingRoll ? "NeedsLink" : error.wasLookedUp ? "Uncounted" : error.isForOthers ? "ForOthers" : wordsFor(error.reason)}`;
   const shown = error.isLoneWord ? "loneWord" : key;
+  return { heading: say(shown), lead: say(`${shown}.text`, { said: say(key) }) };
+}
+
+export function refused(error, poll, tryAgain = reloadIfReachable) {
   show("refused", () => [
-    { above: poll && eyebrow(titleOf(poll)), heading: say(shown), lead: say(`${shown}.text`, { said: say(key) }) },
+    { above: poll && eyebrow(titleOf(poll)), ...wordsOfRefusal(error) },
     live(outcome),
     (poll?.organiser || poll?.contact) && facts(...organiserOf(poll)),
     !isFinal(error) && h("button.primary", { onclick: tryAgain }, say("tryAgain")),

@@ -7,17 +7,21 @@ import { now } from "./clock.js";
 import { stateAt } from "./storage.js";
 import { lastMinuteMs } from "./visit.js";
 
-/** @import { Detail } from "../../module/quorumglass.js" */
+/** @import { Answer, Ballot, Detail } from "../../module/quorumglass.js" */
 /** @import { Parts, Visit } from "./visit.js" */
 
 export class Steps {
   #visit;
   #parts;
   #hasBegun = false;
+  /** Counted so that a ballot which took long is not shown after later answers. */
+  #showings = 0;
   /** @type {Promise<Detail[]> | undefined} */
   #details;
   /** @type {((value?: unknown) => void) | undefined} */
   #onFirstAnswer;
+  /** @type {{madeOf: unknown[], ballot: Promise<Ballot>} | undefined} A ballot that was begun before its review, and has not been shown. */
+  #ahead;
 
   /**
    * @param {Visit} visit
@@ -38,7 +42,7 @@ export class Steps {
   }
 
   followHistory() {
-    addEventListener("popstate", () => this.#hasBegun && this.#show());
+    addEventListener("popstate", () => this.#hasBegun && this.show());
   }
 
   async begin() {
@@ -46,21 +50,41 @@ export class Steps {
     this.#hasBegun = true;
     visit.sheet.begin(visit.poll, visit.changer.turn);
     visit.follow();
-    await this.#show();
+    await this.show();
     // A prover that did not load is tried again for the real ballot.
     await visit.opened.warmUp().catch(() => {});
   }
 
+  /** Begins the ballot of the answers so far, while the voter is busy with another contest. */
+  workAhead() {
+    const visit = this.#visit;
+    const answers = this.#hasBegun && !visit.isCast && !visit.sheet.unseen && answersOf(visit.poll.questions, visit.sheet.draft);
+    if (answers) this.#ballotOf(answers).catch(() => (this.#ahead = undefined));
+  }
+
+  /** @param {Answer[]} answers */
+  #ballotOf(answers) {
+    const { opened, pass, changer, poll } = this.#visit;
+    const terms = changer.termsIn(poll);
+    const madeOf = [opened, terms.code, terms.replaces, JSON.stringify(answers)];
+    if (!this.#ahead?.madeOf.every((part, i) => part === madeOf[i])) this.#ahead = { madeOf, ballot: opened.makeBallot(pass, answers, terms) };
+    return this.#ahead.ballot;
+  }
+
   /** Shows the step that the history is at. Every review is of a new ballot. */
-  #show = () => this.#visit.guard(async () => {
+  show = () => this.#visit.guard(async () => {
     const visit = this.#visit;
     if (visit.isCast) return;
+    const showing = ++this.#showings;
     const answers = history.state?.step > 0 && answersOf(visit.poll.questions, visit.sheet.draft);
     if (!answers) return this.#ask();
     this.#connectEarly();
-    const ballot = visit.sheet.unseen ? undefined : await visit.opened.makeBallot(visit.pass, answers, visit.changer.termsIn(visit.poll));
+    visit.screens?.encrypting?.();
+    const making = visit.sheet.unseen ? undefined : this.#ballotOf(answers);
+    this.#ahead = undefined;
+    const ballot = await making;
     const step = history.state?.step;
-    if (visit.isCast || !step) return;
+    if (visit.isCast || !step || showing !== this.#showings) return;
     const challenge = () => {
       history.pushState(stateAt(step + 1), "");
       visit.screens?.challenged(visit.poll, answers, ballot, ballot?.challenge(), () => {
@@ -91,7 +115,7 @@ export class Steps {
     const onSubmit = () => {
       onChange();
       history.pushState(stateAt((history.state?.step ?? 0) + 1), "");
-      return this.#show();
+      return this.show();
     };
     const keep = (this.#parts.ending.hasReceipt || visit.sheet.unseen) && this.#parts.amending.keep;
     const goOn = visit.mayHaveVoted && visit.poll.changes > 0 && this.#parts.amending.goOn;

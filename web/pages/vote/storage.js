@@ -91,12 +91,18 @@ export function rememberOffered(polls) {
   attempt(() => sessionStorage.setItem(offeredKey, JSON.stringify(polls)));
 }
 
+const pastKey = (network, roll) => `quorumglass/past/${network.id}/${roll}`;
+
+/** Version 3.1 kept no entry's polls. */
+export function pastPolls(network, roll) {
+  return (attempt(() => JSON.parse(localStorage.getItem(pastKey(network, roll)))) ?? []).map((entry) => ({ polls: [entry], isWhole: true, ...entry }));
+}
+
 /** Adds to a roll's list the ended polls that this device has seen on it. A gateway forgets them when it restarts. */
 export function withPastPolls(network, roll, items) {
-  const key = `quorumglass/past/${network.id}/${roll}`;
-  const past = attempt(() => JSON.parse(localStorage.getItem(key))) ?? [];
-  const all = [...items, ...past.filter(({ id }) => !items.some((item) => item.id === id))].sort((a, b) => b.id - a.id);
-  attempt(() => localStorage.setItem(key, JSON.stringify(all.filter(({ stage }) => stage === "Complete" || stage === "Failed").slice(0, mostPastPolls))));
+  const listed = new Set(items.flatMap(({ polls }) => polls.map(({ id }) => id)));
+  const all = [...items, ...pastPolls(network, roll).filter(({ polls }) => !polls.some(({ id }) => listed.has(id)))].sort((a, b) => b.id - a.id);
+  attempt(() => localStorage.setItem(pastKey(network, roll), JSON.stringify(all.filter(({ stage }) => stage === "Complete" || stage === "Failed").slice(0, mostPastPolls))));
   return all;
 }
 

@@ -10,6 +10,8 @@ import { Drawer, forgetPass } from "./storage.js";
 /** @import { Network, Poll, Refusal, Voter } from "../../module/quorumglass.js" */
 /** @import { Tracker } from "./tracker.js" */
 
+/** @typedef {Pick<typeof screens, "tell" | "unreachable" | "aboutToOpen" | "questions" | "askForCode" | "review" | "challenged" | "sending" | "receipt" | "lost" | "failed" | "refused"> & {encrypting?(): void}} Screens */
+
 /**
  * @typedef {object} Circumstances
  * @property {Poll} [poll] if it has been fetched
@@ -17,6 +19,8 @@ import { Drawer, forgetPass } from "./storage.js";
  * @property {boolean} [isRevisited] if Back led here
  * @property {boolean} [isInHall]
  * @property {() => void} [onWithdrawn]
+ * @property {Screens} [screens] in place of the page's own, for a contest that is part of a ballot
+ * @property {() => string} [newCode] gives the change code for a first ballot
  * @property {(roll: NonNullable<Refusal["standingRoll"]>) => void} [onStandingRoll] takes over if the number is a roll's
  */
 
@@ -37,8 +41,8 @@ export const askEveryMs = 15_000;
 export const lastMinuteMs = 60_000;
 
 export class Visit {
-  /** @type {typeof screens | undefined} A booth that has been left has none. */
-  screens = screens;
+  /** @type {Screens | undefined} A booth that has been left has none. */
+  screens;
   /** @type {Tracker | undefined} Set once the poll has been fetched, and so before any part but the booth has work. */
   tracker;
   /** Once a ballot has been cast, here or elsewhere, only a change leads back to the questions. */
@@ -74,10 +78,11 @@ export class Visit {
     this.voter = voter;
     this.pass = pass;
     this.circumstances = circumstances;
+    this.screens = circumstances.screens ?? screens;
     this.#hear = hear;
     this.drawer = new Drawer(network, voter);
     this.sheet = new Sheet(this.drawer);
-    this.changer = new Changer(network, this.drawer, pass);
+    this.changer = new Changer(network, this.drawer, pass, circumstances.newCode);
   }
 
   get poll() {

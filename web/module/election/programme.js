@@ -1,0 +1,246 @@
+// Sorts a standing roll's polls for one member: into those that stand alone, their elections, and others' contests.
+// A list gives only numbers and titles. A poll's record and details prove which it is (journal/one-ballot-of-contests.md).
+
+import { readPass } from "../crypto/pass.js";
+import { itemOf } from "../net/agenda.js";
+import { pause, within } from "../net/gateways.js";
+import { Refusal } from "../refusal.js";
+import { digestOf, Election, isContest } from "./election.js";
+import { listedAs, pollsTitled } from "./search.js";
+
+/** @import { AgendaItem, Entry, Poll, Retrying } from "../quorumglass.js" */
+/** @import { Call } from "./search.js" */
+
+/**
+ * @typedef {object} Source is the network.
+ * @property {(id: number, options?: Retrying) => Promise<Poll>} poll
+ * @property {(id: number) => {spec: any, requester: string}} requestOf for a poll that has been fetched
+ * @property {(id: number, options?: Retrying) => Promise<any>} detailsOf
+ * @property {<T>(ask: (call: Call) => Promise<T>, options?: Retrying) => Promise<T>} read
+ *
+ * @typedef {object} Known
+ * @property {Poll} poll
+ * @property {number} fetchedMs
+ * @property {Election} [election]
+ * @property {boolean} [lacksDetails] It stands alone until they come, so that its voters can still get their tickets.
+ */
+
+const atOnce = 6;
+/** A list waits this long for a poll's details, and for each of their bytes. */
+const [detailsWaitMs, msPerByte] = [6000, 0.05];
+/** And this long for a contest that it lacks, which is sought again no sooner than that. */
+const [searchWaitMs, searchEveryMs] = [8000, 30_000];
+const freshMs = 3000;
+
+/** @param {Pick<AgendaItem, "stage">} item */
+const hasEnded = ({ stage }) => stage === "Complete" || stage === "Failed";
+/** An election is at the first of these that one of the member's contests is at. @type {Poll["stage"][]} */
+const stages = ["Voting", "KeyGen", "Drawing", "Decrypting", "Complete", "Failed"];
+
+/** Gives up once every gateway has failed. @type {<T>(get: (options: Retrying) => Promise<T>, signal?: AbortSignal) => Promise<T>} */
+function once(get, signal) {
+  const trying = new AbortController();
+  signal?.addEventListener("abort", () => trying.abort(signal.reason));
+  return get({ signal: trying.signal, onRetry: (why) => trying.abort(why) });
+}
+
+export class Programme {
+  #source;
+  #pass;
+  #voter;
+  /** @type {Map<number, Known>} */
+  #known = new Map();
+  /** @type {Map<number, Promise<void>>} */
+  #fetching = new Map();
+  /** The polls whose records could not be had. @type {Set<number>} */
+  #failed = new Set();
+  /** Those that are taken for others' contests by their titles. @type {Set<number>} */
+  #presumed = new Set();
+  /** @type {Map<string, {election: Election, beside: number, soughtMs?: number, firstSearch?: Promise<unknown>}>} */
+  #elections = new Map();
+
+  /**
+   * @param {Source} source
+   * @param {string} pass
+   */
+  constructor(source, pass) {
+    this.#source = source;
+    this.#pass = pass;
+    this.#voter = readPass(pass);
+  }
+
+  /** @param {number} id */
+  electionOf(id) {
+    const { poll, election } = this.#known.get(id) ?? {};
+    return poll?.admits(this.#voter) ? election : undefined;
+  }
+
+  /** @param {number} id */
+  justFetched(id) {
+    const known = this.#known.get(id);
+    return known && performance.now() < known.fetchedMs + freshMs ? known.poll : undefined;
+  }
+
+  /** @type {(wanted: Pick<AgendaItem, "id">[], items: AgendaItem[], given?: Poll) => Promise<void>} */
+  async learn(wanted, items, given) {
+    const queue = wanted.map(({ id }) => id).filter((id) => !this.#known.has(id));
+    const next = () => {
+      while (queue.length > 0 && this.#isPresumed(queue[0], items)) queue.shift();
+      return queue.shift();
+    };
+    // The first may well show that most of the others are other constituencies'.
+    const first = next();
+    if (first !== undefined) await this.#tryToLearn(first, given);
+    const hasDetails = !this.#known.get(first ?? 0)?.lacksDetails;
+    await Promise.all(Array.from({ length: atOnce }, async () => {
+      for (let id = next(); id !== undefined; id = next()) await this.#tryToLearn(id, undefined, hasDetails);
+    }));
+    await Promise.all([...this.#elections.values()].map((held) => this.#tryToComplete(held, items)));
+    // These hold up no list. The next one has what they find.
+    for (const [id, { poll, election, lacksDetails }] of this.#known) {
+      const isListed = items.some((item) => item.id === id);
+      const isDue = lacksDetails ? isListed : election && !isListed && !hasEnded(poll);
+      if (isDue && poll.admits(this.#voter) && !this.justFetched(id)) this.#tryToLearn(id);
+    }
+  }
+
+  /** @type {(items: AgendaItem[]) => {entries: Entry[], unsorted: AgendaItem[]}} */
+  sort(items) {
+    const unknown = items.filter(({ id }) => !this.#known.has(id) && !this.#isPresumed(id, items));
+    // Whoever opens a poll proves it first. So the only one that could not be fetched is no contest among many, and may be tried.
+    const failed = unknown.filter((item) => this.#failed.has(item.id) && !hasEnded(item));
+    const standsAlone = (/** @type {AgendaItem} */ item) => {
+      const known = this.#known.get(item.id);
+      return known ? !known.election && known.poll.admits(this.#voter) : failed.length === 1 && failed[0] === item;
+    };
+    const alone = items.filter(standsAlone).map((item) => ({ ...item, polls: [item], isWhole: true }));
+    const elections = [...this.#elections.values()].flatMap(({ election }) => entryOf(election, items) ?? []);
+    return { entries: [...alone, ...elections].sort((a, b) => b.id - a.id), unsorted: unknown.filter((item) => !standsAlone(item)) };
+  }
+
+  /**
+   * Unlike learn, this keeps trying, and presumes nothing that could leave an election out.
+   * @param {Retrying & {poll?: number}} [options]
+   */
+  async election({ poll, ...options } = {}) {
+    const { beside, election } = await (poll === undefined ? this.#source.read((call) => this.#openAt(call, options), options) : this.#withPoll(poll, options));
+    await this.#search(election, beside, options);
+    return election;
+  }
+
+  /** @type {(id: number, options: Retrying) => Promise<{election: Election, beside: number}>} */
+  async #withPoll(id, options) {
+    await this.#prove(id, options);
+    const { election } = this.#known.get(id) ?? {};
+    if (!election) throw new Refusal("NotFound", `poll ${id} is not part of an election of roll ${this.#voter.poll}`);
+    return { election, beside: id };
+  }
+
+  /** @type {(call: Call, options: Retrying) => Promise<{election: Election, beside: number}>} */
+  async #openAt(call, options) {
+    const items = await this.#listAt(call);
+    const isOpen = (/** @type {AgendaItem} */ { stage }) => stage !== "Decrypting" && !hasEnded({ stage });
+    for (const { id } of items.filter(isOpen)) if (!this.#isPresumed(id, items)) await this.#prove(id, options);
+    const open = [...this.#elections.values()].filter(({ election, beside }) => election.contests.length > 0 && isOpen(entryOf(election, items) ?? /** @type {Known} */ (this.#known.get(beside)).poll));
+    if (open.length === 1) return open[0];
+    const choices = open.map(({ election, beside }) => `${beside} for "${election.title}"`).join(", or ");
+    throw new Refusal("NotFound", open.length === 0 ? `roll ${this.#voter.poll} has no open election for this member` : `several elections are open, so name a poll: ${choices}`);
+  }
+
+  /** @type {(call: Call) => Promise<AgendaItem[]>} */
+  async #listAt(call) {
+    const { items = [] } = await call("GetAgenda", { roll: this.#voter.poll, orOld: true });
+    return items.map(itemOf);
+  }
+
+  /**
+   * Sixty constituencies are not fetched by every member. But a poll that could be another with the same title is.
+   * @type {(id: number, items: AgendaItem[]) => boolean}
+   */
+  #isPresumed(id, items) {
+    const item = items.find((listed) => listed.id === id);
+    if (!item || items.some((other) => other.title === item.title && other !== item)) return false;
+    const closesWith = (/** @type {Election} */ election) => items.some((other) => other.closesMs === item.closesMs && this.#known.get(other.id)?.election === election);
+    const isOver = item.stage === "Decrypting" || hasEnded(item);
+    if ([...this.#elections.values()].some(({ election }) => election.hasOthersContest(item.title) && (isOver || closesWith(election)))) this.#presumed.add(id);
+    return this.#presumed.has(id);
+  }
+
+  /** @type {(id: number, given?: Poll, wantsOthersDetails?: boolean) => Promise<void>} */
+  #tryToLearn(id, given, wantsOthersDetails = true) {
+    const learn = async () => {
+      const poll = given?.id === id ? given : await once((options) => this.#source.poll(id, options));
+      const waitMs = detailsWaitMs + msPerByte * (this.#source.requestOf(id).spec.detailsSize ?? 0);
+      const fetchDetails = (/** @type {AbortSignal} */ signal) => once((options) => this.#source.detailsOf(id, options), signal);
+      const isWanted = poll.hasDetails && (wantsOthersDetails || poll.admits(this.#voter));
+      this.#take(poll, isWanted ? await within(waitMs, undefined, fetchDetails).catch(unlessGone) : {});
+    };
+    const fetching = this.#fetching.get(id) ?? learn().catch(() => void this.#failed.add(id)).finally(() => this.#fetching.delete(id));
+    this.#fetching.set(id, fetching);
+    return fetching;
+  }
+
+  /** @type {(id: number, options: Retrying) => Promise<void>} */
+  async #prove(id, options) {
+    if (this.#known.has(id) && !this.#known.get(id)?.lacksDetails) return;
+    const poll = await this.#source.poll(id, options);
+    this.#take(poll, poll.hasDetails && poll.roll === this.#voter.poll ? await this.#source.detailsOf(id, options) : {});
+  }
+
+  /** @type {(poll: Poll, details?: {election?: import("./election.js").Message, contest?: number}) => void} */
+  #take(poll, details) {
+    const { spec } = this.#source.requestOf(poll.id);
+    const { election: message, contest: place = 0 } = details ?? {};
+    /** @type {Known} */
+    const known = { poll, fetchedMs: performance.now(), lacksDetails: !details };
+    this.#known.set(poll.id, known);
+    if (!message || poll.roll !== this.#voter.poll || !isContest(spec, message, place)) return;
+    const held = this.#elections.get(digestOf(message)) ?? { election: new Election(message, spec, this.#pass, this.#voter.group), beside: poll.id };
+    this.#elections.set(held.election.id, held);
+    if (!poll.admits(this.#voter) || held.election.take(place, poll)) known.election = held.election;
+  }
+
+  /** @type {(held: {election: Election, beside: number, soughtMs?: number, firstSearch?: Promise<unknown>}, items: AgendaItem[]) => Promise<unknown>} */
+  async #tryToComplete(held, items) {
+    const { election, beside } = held;
+    await Promise.all(election.sought.flatMap(({ title }) => listedAs(items, title)).filter((id) => !this.#known.has(id)).map((id) => this.#tryToLearn(id)));
+    if (election.sought.length > 0 && performance.now() >= (held.soughtMs ?? -Infinity) + searchEveryMs) {
+      held.soughtMs = performance.now();
+      const search = within(searchEveryMs, undefined, (/** @type {AbortSignal} */ signal) => once((options) => this.#search(election, beside, options), signal)).catch(() => {});
+      held.firstSearch ??= Promise.race([search, pause(searchWaitMs)]);
+    }
+    return election.sought.length > 0 && held.firstSearch;
+  }
+
+  /**
+   * Looks for the contests that have no poll, until a second gateway lacks them too.
+   * @type {(election: Election, beside: number, options: Retrying) => Promise<void>}
+   */
+  async #search(election, beside, options) {
+    const near = { id: beside, roll: this.#voter.poll, requester: this.#source.requestOf(beside).requester };
+    const seek = (/** @type {(title: string) => number[] | Promise<number[]>} */ candidates) => Promise.all(election.sought.map(async (contest) => {
+      // One that is refused does not exist, or is another year's, whose details are gone.
+      for (const id of await candidates(contest.title)) if (election.sought.includes(contest)) await this.#prove(id, options).catch(() => options.signal?.throwIfAborted());
+    }));
+    const ask = async (/** @type {Call} */ call) => {
+      const items = await this.#listAt(call);
+      await seek((title) => listedAs(items, title));
+      await seek((title) => pollsTitled(call, title, near));
+      if (election.sought.length > 0) throw new Refusal("NotFound", "it lacks a contest");
+    };
+    if (election.sought.length > 0) await this.#source.read(ask, options).catch((error) => error.reason === "NotFound" || Promise.reject(error));
+  }
+}
+
+/** After the retention a poll has no details, for good. @param {Refusal} error */
+const unlessGone = (error) => (error.reason === "Gone" ? {} : undefined);
+
+/** @type {(election: Election, items: AgendaItem[]) => Entry | undefined} */
+function entryOf({ title, contests }, items) {
+  const polls = contests.flatMap(({ poll }) => (poll ? [items.find(({ id }) => id === poll.id) ?? poll] : [])).map(({ id, stage, title, opensMs, closesMs }) => ({ id, stage, title, opensMs, closesMs }));
+  const stage = stages.find((stage) => polls.some((poll) => poll.stage === stage));
+  if (!stage) return undefined;
+  const soonest = (/** @type {"opensMs" | "closesMs"} */ time) => Math.min(...polls.filter((poll) => poll.stage === stage).map((poll) => poll[time]));
+  const isWhole = polls.length === contests.length && polls.every(({ stage }) => stage !== "Drawing" && stage !== "KeyGen");
+  return { id: polls[0].id, title, stage, opensMs: soonest("opensMs"), closesMs: soonest("closesMs"), polls, isWhole, isElection: true };
+}
