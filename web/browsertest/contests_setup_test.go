@@ -53,7 +53,7 @@ func (n *network) unite(t testing.TB, regions int, changes uint32) *union {
 	}
 	for _, region := range breakdowns[0].Groups {
 		seat := u.spec("Seat for "+region, &api.Question{Options: []string{"Chen", "Dara"}, Min: 1, Max: 1, Seats: 1})
-		seat.Electorate = &api.Electorate{Size: 8}
+		seat.Electorate = &api.Electorate{Size: 32}
 		seat.Electorate.Limits, err = organising.Limits(breakdowns, map[string][]string{"region": {region}})
 		must(t, err)
 		u.specs = append(u.specs, seat)
