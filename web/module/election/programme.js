@@ -18,6 +18,8 @@ import { listedAs, pollsTitled } from "./search.js";
  * @property {(id: number, options?: Retrying) => Promise<any>} detailsOf
  * @property {<T>(ask: (call: Call) => Promise<T>, options?: Retrying) => Promise<T>} read
  *
+ * @typedef {{election: Election, beside: number, searches?: number, soughtMs?: number, firstSearch?: Promise<unknown>}} Held has the number of one of its polls.
+ *
  * @typedef {object} Known
  * @property {Poll} poll
  * @property {number} fetchedMs
@@ -28,7 +30,7 @@ import { listedAs, pollsTitled } from "./search.js";
 const atOnce = 6;
 /** A list waits this long for a poll's details, and for each of their bytes. */
 const [detailsWaitMs, msPerByte] = [6000, 0.05];
-/** And this long for a contest that it lacks, which is sought again no sooner than that. */
+/** And this long for a contest that it lacks, which is sought again after that, and then ever less often. */
 const [searchWaitMs, searchEveryMs] = [8000, 30_000];
 const freshMs = 3000;
 
@@ -56,7 +58,7 @@ export class Programme {
   #failed = new Set();
   /** Those that are taken for others' contests by their titles. @type {Set<number>} */
   #presumed = new Set();
-  /** @type {Map<string, {election: Election, beside: number, soughtMs?: number, firstSearch?: Promise<unknown>}>} */
+  /** @type {Map<string, Held>} */
   #elections = new Map();
 
   /**
@@ -123,12 +125,13 @@ export class Programme {
    * @param {Retrying & {poll?: number}} [options]
    */
   async election({ poll, ...options } = {}) {
-    const { beside, election } = await (poll === undefined ? this.#source.read((call) => this.#openAt(call, options), options) : this.#withPoll(poll, options));
-    await this.#search(election, beside, options);
-    return election;
+    const held = await (poll === undefined ? this.#source.read((call) => this.#openAt(call, options), options) : this.#withPoll(poll, options));
+    // A poll that is refused does not exist, or is another year's, whose details are gone.
+    await this.#search(held, (id) => this.#prove(id, options).catch(() => options.signal?.throwIfAborted()), options);
+    return held.election;
   }
 
-  /** @type {(id: number, options: Retrying) => Promise<{election: Election, beside: number}>} */
+  /** @type {(id: number, options: Retrying) => Promise<Held>} */
   async #withPoll(id, options) {
     await this.#prove(id, options);
     const { election } = this.#known.get(id) ?? {};
@@ -136,7 +139,7 @@ export class Programme {
     return { election, beside: id };
   }
 
-  /** @type {(call: Call, options: Retrying) => Promise<{election: Election, beside: number}>} */
+  /** @type {(call: Call, options: Retrying) => Promise<Held>} */
   async #openAt(call, options) {
     const items = await this.#listAt(call);
     const isOpen = (/** @type {AgendaItem} */ { stage }) => stage !== "Decrypting" && !hasEnded({ stage });
@@ -200,13 +203,14 @@ export class Programme {
     if (!poll.admits(this.#voter) || held.election.take(place, poll)) known.election = held.election;
   }
 
-  /** @type {(held: {election: Election, beside: number, soughtMs?: number, firstSearch?: Promise<unknown>}, items: AgendaItem[]) => Promise<unknown>} */
+  /** @type {(held: Held, items: AgendaItem[]) => Promise<unknown>} */
   async #tryToComplete(held, items) {
-    const { election, beside } = held;
-    await Promise.all(election.sought.flatMap(({ title }) => listedAs(items, title)).filter((id) => !this.#known.has(id)).map((id) => this.#tryToLearn(id)));
-    if (election.sought.length > 0 && performance.now() >= (held.soughtMs ?? -Infinity) + searchEveryMs) {
-      held.soughtMs = performance.now();
-      const search = within(searchEveryMs, undefined, (/** @type {AbortSignal} */ signal) => once((options) => this.#search(election, beside, options), signal)).catch(() => {});
+    const { election, searches = 0, soughtMs = -Infinity } = held;
+    const learn = async (/** @type {number} */ id) => this.#known.has(id) || this.#tryToLearn(id);
+    await Promise.all(election.sought.flatMap(({ title }) => listedAs(items, title)).map(learn));
+    if (election.sought.length > 0 && searches === (held.searches ?? 0) && performance.now() >= soughtMs + searchEveryMs * 2 ** (searches - 1)) {
+      [held.searches, held.soughtMs] = [searches + 1, performance.now()];
+      const search = within(searchEveryMs, undefined, (/** @type {AbortSignal} */ signal) => once((options) => this.#search(held, learn, options), signal)).catch(() => {});
       held.firstSearch ??= Promise.race([search, pause(searchWaitMs)]);
     }
     return election.sought.length > 0 && held.firstSearch;
@@ -214,13 +218,12 @@ export class Programme {
 
   /**
    * Looks for the contests that have no poll, until a second gateway lacks them too.
-   * @type {(election: Election, beside: number, options: Retrying) => Promise<void>}
+   * @type {(held: Held, learn: (id: number) => Promise<unknown>, options: Retrying) => Promise<void>}
    */
-  async #search(election, beside, options) {
+  async #search({ election, beside }, learn, options) {
     const near = { id: beside, roll: this.#voter.poll, requester: this.#source.requestOf(beside).requester };
     const seek = (/** @type {(title: string) => number[] | Promise<number[]>} */ candidates) => Promise.all(election.sought.map(async (contest) => {
-      // One that is refused does not exist, or is another year's, whose details are gone.
-      for (const id of await candidates(contest.title)) if (election.sought.includes(contest)) await this.#prove(id, options).catch(() => options.signal?.throwIfAborted());
+      for (const id of await candidates(contest.title)) if (election.sought.includes(contest)) await learn(id);
     }));
     const ask = async (/** @type {Call} */ call) => {
       const items = await this.#listAt(call);
