@@ -58,6 +58,12 @@ func (n *network) unite(t testing.TB, regions int, changes uint32) *union {
 		must(t, err)
 		u.specs = append(u.specs, seat)
 	}
+	// A new network takes no contest until its operators' first heartbeats have told their version.
+	eventually(func() bool {
+		_, err = organiser.QuoteOnRoll(t.Context(), u.roll, u.specs[firstSeat])
+		return api.ReasonOf(err) != api.Reason_REASON_NETWORK_FULL
+	})
+	must(t, err)
 	election := records.NewElection("Elections 2027", "Three posts are to be filled.", u.specs)
 	for place, spec := range u.specs {
 		spec.Changes, spec.ClosesMs = changes, u.specs[0].ClosesMs
