@@ -44,6 +44,25 @@ Where most members' links are slow and a few committees are quick, the window is
 
 Two smaller changes were not measured by themselves. A box decodes a store's pieces in place, where two copies took up to 5 ms a poll. And a table of twiddles raises each root once, where that took 2.4 ms a poll in a rush.
 
+## Where a close goes
+
+In `rush`, two thirds of a tally lie between the total and the first share. But a poll's shares now reach the log together, so that stage has all of their making, checking, storing and logging.
+A quarter of it, with 75 polls and 500 operators on six cores, had no idle processor from the total to the last result, and no handshake. So the wait is the sum below, which is flat. It is from one run, built with cgo.
+
+| ms of CPU a poll | In all | Proofs | Largest others |
+|---|--:|--:|---|
+| Operators | 34 | 5.5 | The monitor thread 5, reading the watch 4.4, HTTP/2 and sockets 6, the answer's sync 2.5 |
+| Replicas, with their boxes | 43 | 4.2 | HTTP/2 and sockets 10, collection 2.7, the watches 2.2, applying 1.7 |
+| Gateways, and the observer | about 20 | 1.8 | |
+
+**The aims of 50 ms, and of half of 3.1's worst tally, are missed.** They need fewer messages for each member, or a cheaper transport.
+
+| Tried | Result |
+|---|---|
+| Build protobuf's tables for a close's messages while the share is prepared | Kept. That work at the close fell from 1.8 and 2.3 ms a poll to 0.6. It is moved, and not saved |
+| Space a lane's batches by half of what the last one took beyond the quickest, up to 100 ms | 63 batches at one carrier, against 65. Not kept: [the patch](spaced-batches.patch) |
+| One eager spare in place of two | Not built. It would save about 4 ms, but with 3% of members out, five polls of 300 would wait to call a spare |
+
 ## A trap
 
 `timerslack` does nothing in a build with cgo, which is what a plain `go build` gives where there is a C compiler. The runtime's monitor thread then takes 5% of all nodes' CPU. Compare only builds by `make`.
