@@ -60,9 +60,69 @@ A quarter of it, with 75 polls and 500 operators on six cores, had no idle proce
 | Tried | Result |
 |---|---|
 | Build protobuf's tables for a close's messages while the share is prepared | Kept. That work at the close fell from 1.8 and 2.3 ms a poll to 0.6. It is moved, and not saved |
-| Space a lane's batches by half of what the last one took beyond the quickest, up to 100 ms | 63 batches at one carrier, against 65. Not kept: [the patch](spaced-batches.patch) |
+| Space a lane's batches by half of what the last one took beyond the quickest, up to 100 ms | 63 batches at one carrier, against 65. Not kept. Its patch is below |
 | One eager spare in place of two | Not built. It would save about 4 ms, but with 3% of members out, five polls of 300 would wait to call a spare |
 
 ## A trap
 
 `timerslack` does nothing in a build with cgo, which is what a plain `go build` gives where there is a C compiler. The runtime's monitor thread then takes 5% of all nodes' CPU. Compare only builds by `make`.
+
+## The patch that spaced batches
+
+```diff
+--- a/internal/node/box/carrier/lane.go
++++ b/internal/node/box/carrier/lane.go
+@@ -39,8 +39,9 @@ func (l *lane) run(ctx context.Context, fly func(context.Context, []*parcel)) {
+ 		l.mu.Unlock()
+ 		if leaves {
+ 			flights.Go(func() {
++				began := time.Now()
+ 				fly(ctx, batch)
+-				l.change(func(q *queue) { q.landed(batch) })
++				l.change(func(q *queue) { q.landed(batch, time.Since(began)) })
+ 			})
+ 			continue
+ 		}
+--- a/internal/node/box/carrier/queue.go
++++ b/internal/node/box/carrier/queue.go
+@@ -10,6 +10,7 @@ import (
+ const (
+ 	// gather is the longest that a piece waits for company. It makes for at most a hundred commands a second of each kind.
+ 	gather = 10 * time.Millisecond
++	longestGather = 100 * time.Millisecond
+ 	// batchBytes has room for a usual poll's dealings, and lets a box check one batch while the next is on its way. A single piece may be larger.
+ 	batchBytes = 3 << 20
+ 	// A command is at most 1 MiB. These are for its pieces and its results.
+@@ -28,6 +29,8 @@ type queue struct {
+ 	errand         bool
+ 	flights, bytes int
+ 	lastLeft       time.Time
++	// These are the times that the quickest flight took, and the latest.
++	quickest, latest time.Duration
+ }
+ 
+ func (q *queue) add(p *parcel) { q.waiting = append(q.waiting, p) }
+@@ -58,7 +61,7 @@ func (q *queue) next(now time.Time) (batch []*parcel, leaves bool, wake time.Tim
+ // a poll's last lose nothing by waiting for it, and may so spare it a sync behind their own.
+ func (q *queue) due(batch []*parcel) (due time.Time) {
+ 	if q.flights > 0 {
+-		due = q.lastLeft.Add(gather)
++		due = q.lastLeft.Add(min(max((q.latest-q.quickest)/2, gather), longestGather))
+ 	}
+ 	if q.errand || slices.ContainsFunc(batch, func(p *parcel) bool { return p.restUntil.IsZero() }) || batch[0].restUntil.Before(due) {
+ 		return due
+@@ -86,7 +89,12 @@ func (q *queue) fill() (batch []*parcel, full bool) {
+ }
+ 
+ // landed must be called for each batch, once the ledger has answered or the batch has failed.
+-func (q *queue) landed(batch []*parcel) { q.flights, q.bytes = q.flights-1, q.bytes-sizeOf(batch) }
++func (q *queue) landed(batch []*parcel, took time.Duration) {
++	q.flights, q.bytes, q.latest = q.flights-1, q.bytes-sizeOf(batch), took
++	if q.quickest == 0 || took < q.quickest {
++		q.quickest = took
++	}
++}
+ 
+ func sizeOf(batch []*parcel) (size int) {
+ 	for _, p := range batch {
+```
