@@ -25,7 +25,7 @@ export interface Organiser {
    * add them to the plan. If no second gateway bears them out within some seconds, onLoneWord is told whose word they are.
    * One gateway's fee is taken only if it proves that its prices are still in force, and otherwise this fails as Unavailable.
    */
-  quote(plan: Omit<Plan, "fee">, options?: Retrying & { onLoneWord?: (gateway: string) => void }): Promise<{ fee: number; maxCharge: number; committee?: number }>;
+  quote(plan: Omit<Plan, "fee">, options?: Retrying & { onLoneWord?: (gateway: string) => void }): Promise<{ fee: number; maxCharge: number; committee?: number; drawWindowMs?: number }>;
   /** Returns a poll that was created earlier with this key. */
   poll(id: number, options?: Retrying): Promise<Issuer>;
 
@@ -155,6 +155,8 @@ export interface Plan {
   fee: number;
   /** The most that the network may charge besides, which is never refunded. By default twice what it quotes when the request is signed. */
   maxCharge?: number;
+  /** How long it may wait for its committee. While many polls wait, `quote` and `createPoll` make that until the close. Audits of version 3.1 refuse such a poll. */
+  drawWindowMs?: number;
 }
 
 /**

@@ -17,6 +17,7 @@ import { committeesFrom, defaultDecryptWindowMs, provesNoLarger } from "./organi
 import { issuerOf } from "./organising/issuer.js";
 import { endOf, openPollsOf, pollsOf, statusOf, watch } from "./organising/progress.js";
 import { RollBook } from "./organising/rollbook.js";
+import { createInLine, quoteInLine } from "./organising/line.js";
 import { minBallotsOf, showsWeights, spareOf } from "./organising/room.js";
 import { StandingRoll } from "./organising/standing.js";
 import { cellOf, checkCrowds } from "./organising/voters.js";
@@ -60,7 +61,8 @@ class Organiser {
     this.#specOf(plan, this.#network.evidence.genesis); // which throws if it is no plan at all
     await checkClock(this.#network, options);
     // Settings that are proved to be in force come first, then the later ones, the safer committee, and the request that is less likely to be refused.
-    const compare = (a, b) => a.isInForce - b.isInForce || a.index - b.index || a.committee - b.committee || a.fee - b.fee || a.maxCharge - b.maxCharge;
+    // One gateway cannot give a poll a draw window.
+    const compare = (a, b) => a.isInForce - b.isInForce || a.index - b.index || a.committee - b.committee || a.fee - b.fee || a.maxCharge - b.maxCharge || !a.drawWindowMs - !b.drawWindowMs;
     const lone = ({ fee, isInForce }) => {
       if (fee > 0 && !isInForce) throw new Refusal("Unavailable", "one gateway has quoted a fee, and does not prove that its prices are still in force");
     };
@@ -70,20 +72,21 @@ class Organiser {
       sizes.add(offer.committee);
       return offer;
     };
-    const { fee, maxCharge, committee } = await readBest(this.#network, offerFrom, compare, options, lone);
+    const { fee, maxCharge, committee, drawWindowMs } = await readBest(this.#network, offerFrom, compare, options, lone);
     for (const size of [...sizes].filter((size) => size < committee).sort((a, b) => a - b)) {
       if (await provesNoLarger(this.#network, size, options)) return { ...(await this.quote({ ...plan, committee: size }, options)), committee: size };
     }
-    return { fee, maxCharge, ...(!plan.committee && { committee }) };
+    return { fee, maxCharge, ...(!plan.committee && { committee }), ...(drawWindowMs && { drawWindowMs }) };
   }
 
   /** A long poll gets the larger committee only if it fits that, and any fee and charge in its plan cover it. */
   async #offerFrom(call, plan) {
     const { settings, ...proved } = await this.#settingsFrom(call);
     const [committee, fallback] = await committeesFrom(call, plan, settings.min_committee ?? 0);
-    const first = await this.#priceFrom(call, plan, committee, settings).catch((error) => (fallback && error.reason === "InvalidJob" ? undefined : Promise.reject(error)));
+    const priceOf = (size) => quoteInLine(plan, (asked) => this.#priceFrom(call, asked, size, settings));
+    const first = await priceOf(committee).catch((error) => (fallback && error.reason === "InvalidJob" ? undefined : Promise.reject(error)));
     const isAfforded = first && first.fee <= (plan.fee || Infinity) && first.maxCharge <= (plan.maxCharge || Infinity);
-    return { ...proved, ...(isAfforded || !fallback ? first : await this.#priceFrom(call, plan, fallback, settings)) };
+    return { ...proved, ...(isAfforded || !fallback ? first : await priceOf(fallback)) };
   }
 
   /** The ledger takes whatever fee it is offered, so that is held to the proved settings. It takes only the true charge. */
@@ -133,7 +136,7 @@ class Organiser {
   }
 
   async createPoll(plan, options) {
-    return this.submitPoll(await this.signPoll(plan, options), options);
+    return createInLine(plan, { quote: (asked) => this.quote(asked, options), sign: (asked) => this.signPoll(asked, options), submit: (request) => this.submitPoll(request, options) });
   }
 
   signPoll(plan, options) {
@@ -146,8 +149,8 @@ class Organiser {
     await checkClock(this.#network, options);
     const { settings } = await read(gateways, link, (call) => this.#settingsFrom(call), { ...options, keys });
     if (!plan.committee || !plan.maxCharge) {
-      const { committee, maxCharge } = await this.quote(plan, options);
-      plan = { ...plan, committee: plan.committee || committee, maxCharge: plan.maxCharge || Math.min(chargeHeadroom * maxCharge, Number.MAX_SAFE_INTEGER) };
+      const { committee, maxCharge, drawWindowMs = plan.drawWindowMs } = await this.quote(plan, options);
+      plan = { ...plan, drawWindowMs, committee: plan.committee || committee, maxCharge: plan.maxCharge || Math.min(chargeHeadroom * maxCharge, Number.MAX_SAFE_INTEGER) };
     }
     const nonce = newNonce(this.#secret);
     const registrar = toHex(getPublicKey(ofRoll ?? deriveRegistrar(this.#secret, nonce)));

@@ -6,6 +6,7 @@ import { issuePass } from "../crypto/pass.js";
 import { shuffledNumbers } from "../crypto/registrar.js";
 import { Admitted } from "./admitted.js";
 import { defaultLatestClose } from "./closing.js";
+import { createInLine } from "./line.js";
 import { withdrawn } from "./rollbook.js";
 import { fits, standingSpareOf } from "./room.js";
 import { cellOf, checkCrowds, linksOf, sizeOf } from "./voters.js";
@@ -131,8 +132,12 @@ export class StandingRoll {
 
   /** @type {(plan: RollPlan, options?: Retrying) => Promise<{id: number}>} */
   createPoll(plan, options) {
-    const { book, submit } = this.#desk;
-    return book.following(async (roll) => submit(await this.#sign(roll, plan, options), options), options);
+    const { book, quote, submit } = this.#desk;
+    return book.following((roll) => createInLine(plan, {
+      quote: (asked) => quote(this.#planOn(roll, asked), options),
+      sign: (asked) => this.#sign(roll, asked, options),
+      submit: (request) => submit(request, options),
+    }), options);
   }
 
   /** Leaves out those who had been revoked by a revision. @type {(roll: Roll, voters: Terms[], revision?: number) => Terms[]} */

@@ -15,7 +15,7 @@ import { inverse, numbersWithSums } from "./roots.js";
 /** @typedef {{counts: number[], rankings: number[][]}} Opened everyone's counts and then each group's, and each ballot's options from the best down */
 /** @typedef {{slots: bigint, delta: bigint, base: bigint}} Counter */
 /** @typedef {{member: number, value?: string, proofHash: string}} Share */
-/** @typedef {{requested: {spec: any}, closed: {totalC0?: string, totalHash: string, withheld?: number[]}, final: {counts?: string[], shares: Share[], turnout: {ballots: number}}}} Record */
+/** @typedef {{id: number | string, requested: {spec: any}, closed: {totalC0?: string, totalHash: string, withheld?: number[]}, final: {counts?: string[], shares: Share[], turnout: {ballots: number}}}} Record */
 
 const q = BigInt(modulus);
 const leastPrecinct = 100;
@@ -46,10 +46,10 @@ function rankingOf({ options, min, max }, number) {
  * @param {import("../net/blobs.js").Call} call
  * @param {Uint8Array} [pad]
  */
-async function decryptedSlots({ closed: { totalC0, totalHash }, final: { shares } }, length, call, pad) {
+async function decryptedSlots({ id, closed: { totalC0, totalHash }, final: { shares } }, length, call, pad) {
   const [total, ...values] = totalC0
     ? [totalC0, ...shares.map(({ value }) => value)].map((text) => fromBase64(text))
-    : await Promise.all([totalHash, ...shares.map(({ proofHash }) => proofHash)].map((hash) => blobFrom(call, hash)));
+    : await Promise.all([blobFrom(call, totalHash), ...shares.map(({ proofHash }) => blobFrom(call, proofHash, id))]);
   const slots = unpack(total.subarray(-Math.ceil((51 * length) / 8)), length);
   if (pad) addScaled(slots, unpack(pad, length), modulus - 1);
   shares.forEach(({ member }, i) => {
