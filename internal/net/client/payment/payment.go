@@ -39,7 +39,8 @@ func (e RefusedError) Unwrap() error { return e.Refusal }
 // Once settles the note's write, or signs one if it has none. It returns the number of the poll or roll that the write made or changed.
 // The note keeps a write that was made, so calling again pays nothing: the caller forgets it once it has acted on the outcome.
 //
-// Sign may be nil if the note has a write, which is then only settled.
+// Sign may be nil if the note has a write, which is then only settled. It is called once more if its write is refused
+// as NetworkFull: the line of requests may have grown long since its quote, and a new quote then agrees to wait.
 func Once(ctx context.Context, note Note, settle Settle, sign Sign) (uint64, error) {
 	if write := note.Saved(); write != nil {
 		number, signAnew, err := try(ctx, note, settle, write)
@@ -47,6 +48,14 @@ func Once(ctx context.Context, note Note, settle Settle, sign Sign) (uint64, err
 			return number, err
 		}
 	}
+	number, err := signAndTry(ctx, note, settle, sign)
+	if refused, ok := errors.AsType[RefusedError](err); ok && api.ReasonOf(refused) == api.Reason_REASON_NETWORK_FULL {
+		return signAndTry(ctx, note, settle, sign)
+	}
+	return number, err
+}
+
+func signAndTry(ctx context.Context, note Note, settle Settle, sign Sign) (uint64, error) {
 	write, err := sign()
 	if err != nil {
 		return 0, err

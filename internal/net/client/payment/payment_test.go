@@ -68,6 +68,9 @@ func (w *world) settle(_ context.Context, write []byte) (uint64, error) {
 	case w.arrive(string(write)):
 		return 7, nil
 	}
+	if w.fails() {
+		return 0, api.Refuse(api.Reason_REASON_NETWORK_FULL, "the line is long")
+	}
 	return 0, api.Refuse(api.Reason_REASON_EXPIRED, "it came too late")
 }
 
