@@ -8,3 +8,4 @@
 A quick audit's slices share the one wait for boxes. Giving up at the first such answer was rejected: a box that restarts would have failed the command.
 
 **Tests.** `lostballots.txtar` and `TestALiveAudit/ballots_lost`.
+`TestTheExplorerAndTheConsoleSayWhenTheBoxesAreDown` has the pages, whose check had said only to try again.

@@ -55,6 +55,30 @@ func TestTheExplorerAndTheConsoleSayWhenTheProofsHaveOutlivedTheRetention(t *tes
 	}
 }
 
+func TestTheExplorerAndTheConsoleSayWhenTheBoxesAreDown(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the race detector has nothing to see in a browser")
+	}
+	t.Parallel()
+	browser, n := startBrowser(t), startNetworkOf(t, devnet.Config{Gateways: 1, Shards: 1, Stakes: devnet.EqualStakes(5)})
+	o := &office{browser: browser, network: n, dir: t.TempDir(), tab: &tab{t: t}}
+	id, poll := o.launchAndShut()
+	n.awaitResult(t, poll)
+	n.Boxes[0].Kill()
+
+	page := browser.newDevice(t, n.gateway).open(desktop, fmt.Sprint("/results/", poll.Job.Id))
+	page.click("#verify")
+	o.startConsole()
+	o.visit("#/poll/" + id + "/result")
+	page.await("#verdict", "The ballot boxes that keep their proofs are down")
+	o.await("main", "the keepers' ballot boxes of shard 0 have its proofs")
+
+	must(t, n.Boxes[0].Start())
+	o.await("main", "1 of 2 voted")
+	page.click("#verify")
+	page.await("#verdict .good", "")
+}
+
 // launchAndShut leaves a brief poll with one ballot in the folder of a console that does not run.
 func (o *office) launchAndShut() (id string, poll *voting.Poll) {
 	t, ctx := o.t, o.t.Context()

@@ -1,6 +1,7 @@
 // What the result's button checks: that the figures shown are the log's, and then the second verifier's quick audit.
 
 import { connect } from "../../module/quorumglass.js";
+import { isBoxed } from "../../module/records.js";
 import { h, notice } from "../common/dom.js";
 import { genesis, technically } from "./live.js";
 
@@ -15,8 +16,15 @@ const outlived = {
     "These figures are the ones in the network's signed public record. It no longer keeps their proofs. Ask the organiser for the poll's archive, with which anyone can audit it."),
 };
 
-async function hasOutlived(endedMs) {
-  return Date.now() >= endedMs + (await genesis()).retention_ms;
+const proofsAway = (why) => ({
+  verdict: () => notice("warn", "The proofs cannot be had just now",
+    "These figures are the ones in the network's signed public record. The ballot boxes that keep their proofs are down, or have lost them. Try again later, or ask the organiser for the poll's archive.", technically(why)),
+});
+
+/** Says why a check was not finished. From edition 5 only boxes have the shares' proofs, and a gateway that cannot get them answers with 503. */
+async function whyUnfinished(job, { name, detail }) {
+  if (Date.now() >= Number(job.final.timeMs) + (await genesis()).retention_ms) return outlived;
+  return job.edition >= 5 && name === "shares" && detail.includes("status 503") ? proofsAway(detail) : unfinished(detail);
 }
 
 /** Whether the verifier's own count of a question agrees. It may settle ties that the first count gave up on. */
@@ -38,13 +46,13 @@ function plainly(details) {
 }
 
 /** A poll that was open at the upgrade has both kinds. */
-function signersOf(members, isBoxed) {
+function signersOf(members, byBoxes) {
   const ofMembers = members.length > 0 && `members ${members.map(({ member }) => member).join(", ")} of its committee`;
-  return [isBoxed && "the keepers' ballot boxes", ofMembers].filter(Boolean).join(", and by ");
+  return [byBoxes && "the keepers' ballot boxes", ofMembers].filter(Boolean).join(", and by ");
 }
 
 /** Checks the very result that the page shows. Returns {verdict}, which draws what was found; and if all is well, a {plainVerdict} for the public and the {proven} result. */
-export async function check(id, shown, endedMs, isBoxed) {
+export async function check(id, shown, job) {
   const figuresOf = ({ shut_out: _, ...figures }) => JSON.stringify(figures);
   try {
     const [began, trying] = [performance.now(), new AbortController()];
@@ -58,7 +66,7 @@ export async function check(id, shown, endedMs, isBoxed) {
     const report = await quickCheck({ gateways: [location.origin], networkId: network.id, poll: id });
     const [wrong] = [...report.findings, ...report.falseAnswers];
     if (wrong) return refuse(`The check found: ${wrong.fault} (${wrong.detail}).`);
-    if (report.verdict !== "ok") return (await hasOutlived(endedMs)) ? outlived : unfinished(report.checks.find(({ verdict }) => verdict !== "ok").detail);
+    if (report.verdict !== "ok") return await whyUnfinished(job, report.checks.find(({ verdict }) => verdict !== "ok"));
     if (!proven.questions.every((question, i) => agrees(question, report.questions[i]))) return refuse("A second count gives other winners.");
 
     // The module's first claim is that the figures are the decryption of the total, which is now checked.
@@ -67,7 +75,7 @@ export async function check(id, shown, endedMs, isBoxed) {
       `Enough replicas of network ${network.id.slice(0, 16)}… have signed a log that holds these figures. The committee was fairly drawn, `,
       "and its proofs show that the figures are the decryption of the total. That does not establish the result. Taken on trust:",
       h("ul", trusted.map((claim) => h("li", claim))),
-      `The ballots were signed for by ${signersOf(proven.signers, isBoxed)}. `,
+      `The ballots were signed for by ${signersOf(proven.signers, isBoxed(job))}. `,
       `The command “quorumglass audit ${id}” checks all of those.`,
     ];
     const technical = () => notice("good", "The decryption is verified in this browser", text());

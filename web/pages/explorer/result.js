@@ -2,7 +2,6 @@
 
 import { fromBase64 } from "../../module/bytes.js";
 import { decode } from "../../module/log/wire.js";
-import { isBoxed } from "../../module/records.js";
 import { Refusal } from "../../module/refusal.js";
 import { releaseFrom, resultOf } from "../../module/result.js";
 import { fetchToOpen, isOpenAlready } from "../../module/tally/open.js";
@@ -59,7 +58,7 @@ export function resultCard(job, view, draw) {
     if (view.verdict === checking) return;
     view.verdict = checking;
     draw();
-    Object.assign(view, await check(Number(location.pathname.split("/").pop()), result, Number(job.final.timeMs), isBoxed(job)));
+    Object.assign(view, await check(Number(location.pathname.split("/").pop()), result, job));
     draw();
   };
   const actions = h("div.actions",

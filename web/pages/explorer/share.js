@@ -1,6 +1,6 @@
 // A poll's page for its voters and the public: the answer, and nothing of the machinery.
 
-import { closesMsOf, isBoxed, movesOf, nameOf, rollSizeOf } from "../../module/records.js";
+import { closesMsOf, movesOf, nameOf, rollSizeOf } from "../../module/records.js";
 import { shutOutOf } from "../../module/seal.js";
 import { h, notice, patch, quoted } from "../common/dom.js";
 import { answersCard, breakdown } from "./answers.js";
@@ -56,7 +56,7 @@ function outcome(job, view, draw) {
     if (view.verdict === checking) return;
     Object.assign(view, { verdict: checking, plainVerdict: undefined });
     draw();
-    Object.assign(view, await check(Number(location.pathname.split("/").pop()), result, Number(job.final.timeMs), isBoxed(job)));
+    Object.assign(view, await check(Number(location.pathname.split("/").pop()), result, job));
     draw();
   };
   return [
