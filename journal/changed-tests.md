@@ -1003,3 +1003,4 @@ None of these changes has had a second reader.
 - `ledger.TestAReplicaPassesOnOnlyTheTrueWork` wanted `Unavailable` for a sum while two boxes of three lied. It now wants the true sum then, and `Unavailable` while all three lie. **Second reading:** stricter, and no false sum passes.
 - The outside check counts a poll's shard in its key window from edition 5, as the promises do. That was changed before any run had failed by it. It excuses a key that had under Q boxes, and no longer lets members be named for one. Three planted lies hold it to both.
 - `TestAPieceWaitsOnlyIfAnotherHasJustLeft` is now `TestAPollsLastPiece…`. Its polls lack only one dealing, since an earlier one now waits for the last. Its assertions are the same, and `company_test.go` bounds the new wait.
+- `TestTheTwoKindsOfWarning` requires "Up to" before a count that two gateways made.

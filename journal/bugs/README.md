@@ -119,6 +119,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [One padded command could give replicas of 3.1 and of 4 different states](padded-command-parts-the-builds.md)
 - [A receipt that proved a fork was called a bad receipt](fork-called-a-bad-receipt.md)
 - [The first polls after an outage were refused](first-poll-after-an-outage.md)
+- [One lost voter was told as two](one-lost-voter-told-as-two.md)
 - [Proofs that no box had were blamed on the user's connection](lost-proofs-blamed-the-connection.md)
 - [Three errors in the count of voters who were given up long ago](given-up-for-good.md)
 - [A reset called nothing lost, beside a checkpoint that showed a loss](reset-ignored-a-conflicting-checkpoint.md)

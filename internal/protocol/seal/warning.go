@@ -20,7 +20,7 @@ func (s ShutOut) Headline() string {
 	case uncounted == 1:
 		return "1 voter who came in time was not counted, by a gateway's own count, and others may have been shut out."
 	case uncounted > 1:
-		return fmt.Sprintf("%d voters who came in time were not counted, by the gateways' own counts, which can overlap, and others may have been shut out.", uncounted)
+		return fmt.Sprintf("Up to %d voters who came in time were not counted, by the gateways' own counts, which can overlap, and others may have been shut out.", uncounted)
 	}
 	return Doubt
 }

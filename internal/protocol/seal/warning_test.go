@@ -23,7 +23,7 @@ func TestTheTwoKindsOfWarning(t *testing.T) {
 		"two are out":                        {[]*api.Trouble{absent, unreachable}, 1, false, Doubt},
 		"one is out, and the cap is reached": {[]*api.Trouble{absent, {GivenUp: 2}}, 1, false, Doubt},
 		"the one that is out counts a voter": {[]*api.Trouble{{Url: "https://a", Absent: true, GivenUp: 1}}, 1, false, "1 voter who came in time was not counted"},
-		"two count voters":                   {[]*api.Trouble{{Url: "https://a", GivenUp: 2}, {Url: "https://b", Awaited: 10}, {GivenUp: 5}}, 0, true, "12 voters who came in time were not counted"},
+		"two count voters":                   {[]*api.Trouble{{Url: "https://a", GivenUp: 2}, {Url: "https://b", Awaited: 10}, {GivenUp: 5}}, 0, true, "Up to 12 voters who came in time were not counted"},
 	} {
 		signs := Examine(&api.Job{Sealed: &api.Sealed{Troubles: test.troubles, CutShort: test.cutShort}, GatewaysServed: test.served}, nil)
 		told, record := strings.Join(signs.Sentences(), " "), strings.Join(signs.Record(), " ")

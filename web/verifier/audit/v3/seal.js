@@ -55,7 +55,7 @@ function headline({ cutShort, troubles }, served) {
   const ofGateways = troubles.filter(({ gateway, url }) => gateway.length > 0 || url);
   const uncounted = ofGateways.reduce((sum, { givenUp, awaited }) => sum + givenUp + awaited, 0);
   if (uncounted === 1) return "1 voter who came in time was not counted, by a gateway's own count, and others may have been shut out.";
-  if (uncounted > 1) return `${uncounted} voters who came in time were not counted, by the gateways' own counts, which can overlap, and others may have been shut out.`;
+  if (uncounted > 1) return `Up to ${uncounted} voters who came in time were not counted, by the gateways' own counts, which can overlap, and others may have been shut out.`;
   if (cutShort || troubles.length > 1 || ofGateways.length === 0 || !(served > 0)) return "Voters who came in time may have been shut out.";
   return "One gateway was out near the close while the others served: no voter is known to have been lost, but one who used only that gateway may have been shut out.";
 }
