@@ -186,7 +186,9 @@ func (s *Session) Warn(format string, args ...any) {
 }
 
 func (s *Session) labelLoneWord(gateway string) {
-	s.loneWord.Store(true)
+	if s.loneWord.Swap(true) {
+		return
+	}
 	s.Warn("no second gateway bears out %s, so some of this is its word alone", gateway)
 }
 
