@@ -45,8 +45,10 @@ func TestNoMemberKeepsAnotherOutForLong(t *testing.T) {
 	}
 	var waiting Wait
 	gate.Enter(by(1))
-	if gate.EnterAfter(by(2), &waiting) == nil || gate.EnterAfter(by(2), &waiting) == nil {
-		t.Fatal("a spare did not wait for a first stay")
+	for range 2 {
+		if gate.EnterAfter(by(2), &waiting) == nil {
+			t.Fatal("a spare did not wait for a first stay")
+		}
 	}
 	gate.Leave(by(1))
 	if gate.Enter(by(1)) != nil || gate.EnterAfter(by(2), &waiting) != nil {
