@@ -322,13 +322,13 @@ func TestNeitherSlowDisksNorARestartAloneLosesVoters(t *testing.T) {
 
 func losesNobody(t *testing.T, longestSync time.Duration, faults ...Fault) {
 	t.Helper()
-	for seed := range seeds(10) {
+	for seed := range uint64(10) { // not every one shows the bug, so the quick run takes no sample
 		s := Quiet(seed, 4, 5, 10, 20)
 		poll := &s.Workload.Polls[0]
 		poll.Closes, poll.Windows.KeyGen, poll.Windows.Decrypt = workload.Range{20, 20}, 20, 10
 		s.Disk, s.Faults = longestSync, faults
 		if lost := Run(s, nil).Polls[0].Lost; lost > 0 {
-			t.Errorf("seed %d, with syncs of up to %v: %d voters were lost", seed, longestSync, lost)
+			t.Fatalf("seed %d, with syncs of up to %v: %d voters were lost", seed, longestSync, lost)
 		}
 	}
 }

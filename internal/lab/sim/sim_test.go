@@ -443,7 +443,7 @@ func TestBugALiarAndACutKeepARestartedGatewayFromLearningTheTime(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
-	for seed := range seeds(40) {
+	for seed := range uint64(40) { // few show it, so the quick run takes no sample
 		s := Quiet(seed, 2, 3, 10, 2)
 		s.Lie = AnswersFalsely
 		s.Faults = []Fault{{At: 5, For: 15, Do: Cut, Whom: Replicas, Count: 1}, {At: 5.8, For: 0.5, Do: Kill, Whom: FirstGateway, Count: 1}}
