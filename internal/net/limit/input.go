@@ -17,6 +17,8 @@ const (
 	mostAhead, mostAheadOfOne = 128 << 20, 4 << 20
 	// aheadEvery is how often a connection that has fallen behind is read ahead, and so how exact its dates are.
 	aheadEvery = 10 * time.Millisecond
+	// aheadInLine is how often one that waits for a turn is. A voter is owed a receipt if they were that early.
+	aheadInLine = time.Second
 	// readsPerTurn is enough for a handshake, a poll's key, a stub and a ballot. With a turn for each read,
 	// a voter would wait behind the whole crowd some twenty times, and nobody would finish until all did.
 	readsPerTurn = 64
@@ -144,7 +146,7 @@ func (c *Conn) Read(buffer []byte) (n int, err error) {
 	if turn != nil {
 		defer in.list(c.unansweredSince(came))() // until its delay is noted, which a beat must have before it clears a poll
 		resume := c.deadlines.pause(c.Conn)
-		inTurn = c.claim.wait(func() { <-turn })
+		inTurn = c.claim.wait(func() { c.await(turn) })
 		resume()
 	}
 	since := c.unansweredSince(came)
@@ -156,6 +158,17 @@ func (c *Conn) Read(buffer []byte) (n int, err error) {
 		c.noteDelay(time.Since(since), inTurn)
 	}
 	return n, err
+}
+
+// await returns in a turn. A voter's stub may come meanwhile, and must not be dated by the end of that wait.
+func (c *Conn) await(turn <-chan struct{}) {
+	for called := false; !called; c.readAhead() {
+		select {
+		case <-turn:
+			called = true
+		case <-time.After(aheadInLine):
+		}
+	}
 }
 
 func (c *Conn) countRead() precedence {
@@ -236,7 +249,7 @@ func (c *Conn) readAhead() {
 	defer scratch.Put(buffer)
 	for n := stride; n == stride && c.aheadSize < mostAheadOfOne && c.listener.input.ahead.Load() < mostAhead; {
 		if n = readNow(c.Conn, buffer[:]); n > 0 {
-			c.ahead = append(c.ahead, chunk{bytes.Clone(buffer[:n]), time.Now()})
+			c.ahead = append(c.ahead, chunk{bytes.Clone(buffer[:n]), lastCame(c.Conn)})
 			c.chargeAhead(n + perChunk)
 		}
 	}

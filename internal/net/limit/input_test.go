@@ -120,3 +120,34 @@ func TestBugAStrangersFloodOverHTTP2PassesForWaitingVoters(t *testing.T) {
 		t.Errorf("a seal waits for a connection that has had no voter in %d requests", requests)
 	}
 }
+
+// A voter's stub follows the last bytes of their handshake, which may wait for seconds.
+func TestBytesThatComeWhileTheirConnectionWaitsAreDatedBeforeItsTurn(t *testing.T) {
+	input, caller, conn := connectToACrowd(t)
+	input.idle, input.queue.looking = func() bool { return false }, true // so only the test gives turns
+	io.WriteString(caller, "1")
+	dates := make(chan time.Time, 2)
+	go func() {
+		for range cap(dates) {
+			io.ReadFull(conn, make([]byte, 1))
+			dates <- conn.Came()
+		}
+	}()
+	await := func(is func() bool) {
+		for began := time.Now(); !is() && time.Since(began) < 10*time.Second; {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	await(func() bool { return input.queue.Waiting() > 0 })
+	sent := time.Now()
+	io.WriteString(caller, "2")
+	await(func() bool { return input.ahead.Load() > 0 })
+	closes := time.Now()
+	time.Sleep(10 * aheadEvery)
+	io.WriteString(caller, "3")
+	go input.queue.look()
+	<-dates
+	if came := <-dates; came.Before(sent) || came.After(closes) {
+		t.Errorf("a byte is dated %v after it was sent, and its connection had a turn after %v", came.Sub(sent), closes.Sub(sent))
+	}
+}

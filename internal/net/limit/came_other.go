@@ -1,0 +1,11 @@
+//go:build !linux
+
+package limit
+
+import (
+	"net"
+	"time"
+)
+
+// lastCame knows no better time than now by which a socket's bytes had come.
+func lastCame(net.Conn) time.Time { return time.Now() }
