@@ -1,6 +1,7 @@
 package bubble_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -42,4 +43,30 @@ func TestADeadGatewayDelaysOnlyAPollThatItMayHaveVotersOf(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A voter may have known only those that fail. The third serves throughout.
+func TestTheSealWaitsForGatewaysThatAreCutOffAtTheCloseAndIsMildOnlyAboutOne(t *testing.T) {
+	for _, cut := range []int{1, 2} {
+		t.Run(fmt.Sprint(cut), func(t *testing.T) {
+			bubble.Run(t, bubble.Config{Gateways: 3}, func(t *testing.T, n *bubble.Network) {
+				spec := n.Spec(20 * time.Second)
+				spec.DecryptWindowMs = time.Hour.Milliseconds()
+				p := n.Request(spec)
+				_, err := p.Vote(0, voting.Answer{0})
+				check(t, err)
+				time.Sleep(time.Until(p.Closes) - 5*time.Second)
+				for _, gateway := range n.Gateways[:cut] {
+					gateway.Cut()
+				}
+				time.Sleep(10 * time.Second)
+				n.Gateways[0].Heal() // with its word that the others' URLs were dead
+				result := p.Result()
+				waited := time.UnixMilli(result.Job.Sealed.TimeMs).Sub(p.Closes)
+				if !result.ShutOut.Possible() || result.ShutOut.OneOut != (cut == 1) || (waited >= records.Doubt(spec)) != (cut == 2) {
+					t.Errorf("it was sealed %v after its close, with %+v", waited, result.ShutOut)
+				}
+			})
+		})
+	}
 }

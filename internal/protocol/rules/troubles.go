@@ -48,14 +48,30 @@ func (s *State) unproved(j *openJob) []*api.Trouble {
 }
 
 // servedWell counts the network's gateways that owed a job service all along, and have none of its troubles.
+// Readers are then told that the others served, so it counts none if even a gateway that is not believed says otherwise.
 func (s *State) servedWell(j *openJob, troubles []*api.Trouble) (count uint32) {
-	for _, p := range s.postsOf(j) {
-		isOwn := func(t *api.Trouble) bool { return bytes.Equal(t.Gateway, p.key) }
-		if s.isNetworkGateway(p.key) && p.owedMs == j.serviceOwedMs() && !slices.ContainsFunc(troubles, isOwn) {
+	posts := s.postsOf(j)
+	for _, p := range posts {
+		switch {
+		case slices.ContainsFunc(troubles, func(t *api.Trouble) bool { return bytes.Equal(t.Gateway, p.key) }):
+		case slices.ContainsFunc(posts, func(witness post) bool { return witness.doubts(p, j) }):
+			return 0
+		case s.isNetworkGateway(p.key) && p.owedMs == j.serviceOwedMs():
 			count++
 		}
 	}
 	return count
+}
+
+// doubts reports whether a gateway found another out of reach, at a time that counts, and had no break of its own that explains it.
+func (p post) doubts(other post, j *openJob) bool {
+	w := intake.W.Milliseconds()
+	return slices.ContainsFunc(p.breaksOf(other.key, other.owedMs, j), func(b *api.Service_Break) bool {
+		explains := func(own *api.Service_Break) bool {
+			return own.FromMs <= b.FromMs+w && own.UntilMs >= b.UntilMs-w && (bytes.Equal(own.Gateway, p.key) || bytes.Equal(own.Gateway, intake.MostKeepers[:]))
+		}
+		return !slices.ContainsFunc(p.runs, func(run *rulespb.Runs_Run) bool { return slices.ContainsFunc(run.Beat.Service.GetBreaks(), explains) })
+	})
 }
 
 // isBelieved reports whether a gateway with some trouble of its own is a witness of the others. One that was
