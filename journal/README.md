@@ -189,6 +189,7 @@ before this repository and is not in it.
 | [bugs](bugs.md) | a line for each bug that testing found |
 | [bugs/](bugs/README.md) | a file for each bug of version 2, and the reviews of their fixes |
 | [old-path-tests-adversary](old-path-tests-adversary.md) | each attack on members' batches, and the one on boxes that took its place |
+| [review-of-crowds](review-of-crowds.md) | attempts to lose a timely voter, and what catching up before a close costs |
 | [voters-wait-at-two](voters-wait-at-two.md) | one timer for trying more gateways, and what keeping the promise costs at a close |
 | [pace-of-pauses](pace-of-pauses.md) | how a gateway judges the speed at which its crowd can come back |
 | [overload-costs-time](overload-costs-time.md) | pauses in place of held stubs, and dating bytes before they are parsed |

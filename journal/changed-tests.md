@@ -1004,3 +1004,17 @@ None of these changes has had a second reader.
 - The outside check counts a poll's shard in its key window from edition 5, as the promises do. That was changed before any run had failed by it. It excuses a key that had under Q boxes, and no longer lets members be named for one. Three planted lies hold it to both.
 - `TestAPieceWaitsOnlyIfAnotherHasJustLeft` is now `TestAPollsLastPiece…`. Its polls lack only one dealing, since an earlier one now waits for the last. Its assertions are the same, and `company_test.go` bounds the new wait.
 - `TestTheTwoKindsOfWarning` requires "Up to" before a count that two gateways made.
+
+
+
+## A second reading of the checker, and of the voter's rule
+
+- **The checker's four allowances stand.** Each is a rule of edition 5, and I found no fifth. The crowd's is bounded as the rule is, and moves only the last moment. The cap's excuses no trouble of a gateway's. Nothing checks that a crowd in the log was real.
+- **`TestOneHonestGatewayIsEnough` was weaker, and is restored** to 120 s in every case. [The rule](review-of-crowds.md#catching-up) was mended instead.
+- `TestGatewaysWorkOffAStall` has a kinder model at a higher load, so it is neither stricter nor weaker. The case of 50% holds the old model, and is stricter than the old one of 35%. I did not check the other entries on the voter's rule and the pace line by line.
+
+These follow from that mending, and have had no second reader:
+
+- Two stories of `TestStories` end sooner, and the test of the timer's waits wants 50 s, 50 s and then two minutes.
+- `TestThoseWhoStillWaitDoNotAllHurryAtOnce` looks at the fourth gateway, which is now the one that is tried at the voter's moment. Its limits are the same.
+- Two open bugs of the simulation play all their seeds with `-short` too.

@@ -146,4 +146,4 @@ index 112bc8bc..278f31bc 100644
 | They feign a crowd, in a large poll | 4, 4 | 4, 4 | 5, 5 | 7, 5 | 10, 6 |
 | They hold the ballot | 3, 3 | 4, 4 | 6, 6 | 10, 6 | 20, 8 |
 
-Making up the difference in the last 30 s was not built. A real crowd looks the same, and its handshakes would then stand in the way of those who still need a ticket.
+That narrowed a promise, so [the review](review-of-crowds.md) has such voters make up the difference in the last 30 s. It also cut the first two waits of two minutes to 50 s. This entry's figures are from before.

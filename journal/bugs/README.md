@@ -117,6 +117,9 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 - [No result could be read while two boxes of four were lost](result-needed-q-boxes.md)
 - [One padded command could give replicas of 3.1 and of 4 different states](padded-command-parts-the-builds.md)
+- [The timer kept an early voter from gateways that 3.1 reached](timer-kept-voters-from-gateways.md)
+- [A stub that came while its connection waited was dated late](stub-dated-after-its-turn.md)
+- [Readers were told that the others served, against a gateway's word](others-served-against-a-word.md)
 - [A receipt that proved a fork was called a bad receipt](fork-called-a-bad-receipt.md)
 - [The first polls after an outage were refused](first-poll-after-an-outage.md)
 - [One lost voter was told as two](one-lost-voter-told-as-two.md)

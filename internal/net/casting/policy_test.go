@@ -87,9 +87,11 @@ func TestStories(t *testing.T) {
 		{vector{Name: "two hung, and one dead", Closes: far}, []conduct{hung, dead, hung, healthy}, ending{receipt, 31311, 2, 35}},
 		{vector{Name: "five of six hung, with a minute left", Closes: 60_000, Draw: 700}, []conduct{hung, hung, hung, hung, hung, healthy}, ending{receipt, 27256, 2, 9}},
 		{vector{Name: "two of its own hung", Closes: far, Own: []int{0, 1}}, []conduct{hung, hung, healthy}, ending{receipt, 2310, 2, 3}},
-		{vector{Name: "two feign a crowd, far from the close", Closes: far, Voters: 5000}, []conduct{feigns, feigns, healthy}, ending{receipt, 120320, 2, 5}},
+		{vector{Name: "two feign a crowd, far from the close", Closes: far, Voters: 5000}, []conduct{feigns, feigns, healthy}, ending{receipt, 50320, 2, 3}},
 		{vector{Name: "two feign a crowd in a small poll", Closes: far}, []conduct{feigns, feigns, healthy}, ending{receipt, 30320, 2, 3}},
-		{vector{Name: "four feign a crowd until the close", Closes: 100_000, Voters: 5000, Draw: 700}, []conduct{feigns, feigns, feigns, feigns, healthy}, ending{receipt, 95535, 2, 5}},
+		{vector{Name: "four feign a crowd until the close", Closes: 100_000, Voters: 5000, Draw: 700}, []conduct{feigns, feigns, feigns, feigns, healthy}, ending{receipt, 67935, 2, 5}},
+		{vector{Name: "nine feign a crowd from long before the close", Closes: 290_000, Voters: 5000, Draw: 700}, append(slices.Repeat([]conduct{feigns}, 9), healthy), ending{receipt, 259135, 2, 16}},
+		{vector{Name: "five swallow it from a minute before the close", Closes: 60_000}, append(slices.Repeat([]conduct{swallows}, 5), healthy), ending{receipt, 36310, 6, 13}},
 		{vector{Name: "one dies during a pause", Closes: far, Voters: 5000}, []conduct{until(5000, pausesUntil(5000, 10_000), dead), feigns, healthy}, ending{receipt, 14320, 2, 7}},
 		{vector{Name: "both lose all that is sent for a while", Closes: far}, slices.Repeat([]conduct{until(5000, hung, healthy)}, 2), ending{receipt, 30310, 2, 2}},
 		{vector{Name: "all lie", Closes: far}, []conduct{lies, lies}, ending{"AllLied", 20, 1, 1}},
@@ -158,12 +160,7 @@ func TestOneHonestGatewayIsEnough(t *testing.T) {
 		v := vector{Closes: []int{near, far}[random.IntN(2)], Voters: random.IntN(2 * largePoll), Draw: random.IntN(Draws)}
 		v.play(gateways)
 
-		// Far from the close, each of the third and fourth gateways may take two minutes more.
-		inTime := 120_000
-		if v.Closes == far {
-			inTime += 120_000 * max(0, honest-1)
-		}
-		if e := v.ending(); e.how != "receipt" || e.at >= inTime || e.stubs > len(gateways)*(e.at/1000+3) {
+		if e := v.ending(); e.how != "receipt" || e.at >= 120_000 || e.stubs > len(gateways)*(e.at/1000+3) {
 			t.Fatalf("seed %d: %+v", seed, e)
 		}
 		last := horizon

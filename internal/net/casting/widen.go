@@ -12,8 +12,8 @@ import (
 const (
 	// freePlaces is at how many gateways a voter waits before the timer applies.
 	freePlaces = 2
-	// The timer is answeredWait while that many are answering, and otherwise at most silentWait.
-	silentWait, answeredWait = 30 * time.Second, 2 * time.Minute
+	// The timer is at most silentWait unless that many are answering. It is then answeredWait, or settledWait once freelyTried are tried.
+	silentWait, answeredWait, settledWait = 30 * time.Second, 50 * time.Second, 2 * time.Minute
 	// hurrySpread is the time over which a crowd begins to hurry. It ends as the close comes near, so it takes none of that time.
 	hurrySpread = 4 * time.Second
 	// freelyTried is at how many gateways a voter may wait before they are slow to try more, even in a hurry.
@@ -22,7 +22,7 @@ const (
 
 // hurry ends the timer once the voter's moment has come. One whom it held back goes on as quickly as a newcomer would.
 func (p *Policy) hurry(now time.Time) {
-	if p.hurried || now.Before(p.hurryAt) {
+	if p.heldBack = p.heldBack || p.isTimed(); p.hurried || now.Before(p.hurryAt) {
 		return
 	}
 	if p.isTimed() {
@@ -62,13 +62,16 @@ func (p *Policy) wantsGateway(now time.Time) bool {
 			alive++
 		}
 	}
-	return alive == 0 || (alive == 1 && !now.Before(p.nearAt)) || (p.isTimed() && len(p.refusals) == 0)
+	return alive == 0 || (alive == 1 && !now.Before(p.nearAt)) || (p.isTimed() && len(p.refusals) == 0) || p.isOverdue(now)
 }
 
 // tryNext makes a stub due at one more gateway, and reports whether it did.
 func (p *Policy) tryNext(now time.Time) bool {
-	if len(p.untried) == 0 || p.agreed() != nil || now.Before(p.widenAt(now)) {
+	if len(p.untried) == 0 || p.agreed() != nil || (now.Before(p.widenAt(now)) && !p.isOverdue(now)) {
 		return false
+	}
+	if p.pacedAt = p.pacedAt.Add(p.spacing(now)); len(p.tried) == 0 {
+		p.beganAt, p.pacedAt = now, now
 	}
 	next := p.untried[0]
 	p.tried, p.untried = append(p.tried, next), p.untried[1:]
@@ -91,11 +94,13 @@ func (p *Policy) widenAt(now time.Time) time.Time {
 }
 
 func (p *Policy) timer(now time.Time) time.Duration {
-	switch {
+	switch answering := p.count(func(g *gateway) bool { return g.answers && g.alive(now) && !g.outOfTouch }); {
 	case !p.isTimed():
 		return 0
-	case p.count(func(g *gateway) bool { return g.answers && g.alive(now) && !g.outOfTouch }) >= freePlaces:
+	case answering >= freePlaces && len(p.tried) < freelyTried:
 		return answeredWait
+	case answering >= freePlaces:
+		return settledWait
 	}
 	half := (p.hurryAt.Sub(p.triedAt) / 2).Truncate(time.Millisecond)
 	return max(p.silence(), min(half, silentWait))

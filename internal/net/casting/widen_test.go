@@ -35,9 +35,36 @@ func TestOneWhoCameEarlyReachesEachGatewayNoLaterThanOneWhoCameAsTheCloseCameNea
 	}
 }
 
-func TestAVoterWhoseGatewaysAnswerTriesOneMoreEveryTwoMinutes(t *testing.T) {
+// These are the places in a voter's order that version 3.1 had reached by the close, so many seconds after it began.
+func TestAnHonestGatewayIsFoundBehindAsManyFaultyOnesAsInVersion31(t *testing.T) {
+	left := []int{10, 30, 35, 45, 60, 120, 290}
+	for name, test := range map[string]struct {
+		fault  conduct
+		places []int
+	}{
+		"hung":         {hung, []int{6, 10, 10, 11, 12, 13, 18}},
+		"feigning":     {feigns, []int{4, 4, 5, 5, 5, 7, 10}},
+		"swallowing":   {swallows, []int{3, 4, 5, 5, 6, 10, 20}},
+		"out of touch": {cutOff, []int{7, 10, 10, 12, 13, 18, 26}},
+		"teasing":      {teases, []int{6, 10, 10, 12, 13, 18, 26}},
+	} {
+		for i, place := range test.places {
+			for _, voters := range []int{100, 5000} {
+				v := vector{Closes: left[i] * 1000, Voters: voters}
+				// The honest one gives a ticket only before the close, and with room awaits the voter for V after it.
+				v.play(append(slices.Repeat([]conduct{test.fault}, place-1), closedAt(v.Closes, horizon)))
+				ticketed := slices.ContainsFunc(v.Turns, func(t turn) bool { return t.At < v.Closes && slices.Contains(t.Stubs, place-1) })
+				if e := v.ending(); !ticketed || e.how != "receipt" || e.at >= v.Closes+30_000 {
+					t.Errorf("behind %d %s, with %d voters and %d s left: reached in time %v, and %+v", place-1, name, voters, left[i], ticketed, e)
+				}
+			}
+		}
+	}
+}
+
+func TestAVoterWhoseGatewaysAnswerTriesTwoMoreAndThenOneEveryTwoMinutes(t *testing.T) {
 	for name, all := range map[string]conduct{"pauses": pausesUntil(horizon, 7000), "signs of life": swallows} {
-		if got := reached(vector{Closes: far, Voters: 5000}, all, 8); len(got) != 4 || got[2]-got[1] != 120_000 || got[3]-got[2] != 120_000 {
+		if got := reached(vector{Closes: far, Voters: 5000}, all, 8); len(got) != 5 || got[2]-got[1] != 50_000 || got[3]-got[2] != 50_000 || got[4]-got[3] != 120_000 {
 			t.Errorf("with %s, gateways are reached at %v", name, got)
 		}
 	}
@@ -58,11 +85,11 @@ func TestOnlyTheFirstGatewayIsLeftForWantOfAConnection(t *testing.T) {
 func TestThoseWhoStillWaitDoNotAllHurryAtOnce(t *testing.T) {
 	inSecond := map[int]int{}
 	for draw := 1; draw < Draws; draw++ {
-		inSecond[reached(vector{Closes: 90_000, Voters: 5000, Draw: draw}, feigns, 3)[2]/1000]++
+		inSecond[reached(vector{Closes: 90_000, Voters: 5000, Draw: draw}, feigns, 4)[3]/1000]++
 	}
 	for second, voters := range inSecond {
 		if second >= 60 || voters > Draws/3 {
-			t.Errorf("%d of %d voters try a third gateway in second %d of 90", voters, Draws-1, second)
+			t.Errorf("%d of %d voters try a fourth gateway in second %d of 90", voters, Draws-1, second)
 		}
 	}
 }

@@ -10,6 +10,8 @@ import { Widening } from "./widening.js";
 const repeatAfterMs = 1000;
 /** The wait for a receipt doubles, so that a slow network is not sent every ballot many times. */
 const [leastWaitMs, longestWaitMs] = [2000, 16_000];
+/** How many uploads a voter sends before that wait is at its longest. */
+const quickUploads = 3;
 /** So long before the close, one gateway stops being enough: there may be no time to try another. */
 const nearMs = 30_000;
 /** Bounds a link's two measures, which a gateway can make worse. */
@@ -276,7 +278,7 @@ export class Policy {
    * @param {number} now
    */
   #tryNext(now) {
-    const next = !this.#agreed() && now >= this.#widenAt(now) && this.#widening.next(now);
+    const next = !this.#agreed() && now >= Math.min(this.#widenAt(now), this.#catchUpAt(now)) && this.#widening.next(now);
     if (!next) return false;
     this.#hear(now);
     [next.stubAt, next.silentAt] = [now, now + this.#silence];
@@ -286,7 +288,7 @@ export class Policy {
   /** @param {number} now */
   #wantsGateway(now) {
     const alive = this.#gateways.filter((gateway) => gateway.isAlive(now) && !gateway.isOutOfTouch).length;
-    return alive < (now >= this.#nearAt ? 2 : 1) || (this.#widening.isTimed() && this.#refusals.length === 0);
+    return alive < (now >= this.#nearAt ? 2 : 1) || (this.#widening.isTimed() && this.#refusals.length === 0) || now >= this.#catchUpAt(now);
   }
 
   /** @type {(now: number) => Name[]} */
@@ -331,8 +333,22 @@ export class Policy {
     const gateway = Object.assign(this.#gateways[number], { upload: new Sending(true, now), hasRoom: false, silentAt: now + this.#silence, stubAt: now + repeatAfterMs });
     gateway.uploads++;
     this.#uploads++;
-    [this.#current, this.#moveAt] = [gateway, now + this.#wait + this.#delay];
+    [this.#current, this.#moveAt] = [gateway, now + this.#receiptWait(now) + this.#delay];
     return { gateway: number, isStub: false };
+  }
+
+  /**
+   * A gateway with room awaits a voter for only 30 s after the close, so one who is catching up must pass those that swallow ballots quickly too.
+   * @param {number} now
+   */
+  #receiptWait(now) {
+    const sentTo = this.#gateways.filter(({ uploads }) => uploads > 0).length;
+    return this.#widening.isCatchingUp() && (sentTo - quickUploads) * longestWaitMs < now - this.#widening.beganAt ? leastWaitMs : this.#wait;
+  }
+
+  /** @param {number} now */
+  #catchUpAt(now) {
+    return now < this.#nearAt + nearMs ? this.#widening.catchUpAt(now) : Infinity;
   }
 
   /** @type {(now: number) => Step | undefined} */
@@ -374,6 +390,6 @@ export class Policy {
   /** @param {number} now */
   #wake(now) {
     const ofGateways = this.#gateways.flatMap((gateway) => [gateway.silentAt, this.#widening.stubDue(gateway)]);
-    return sooner(now, this.#moveAt, this.#nearAt, this.#widening.hurryAt, this.#widenAt(now), this.#hopeEnds(), this.#awaitedUntil(), ...ofGateways);
+    return sooner(now, this.#moveAt, this.#nearAt, this.#widening.hurryAt, this.#widenAt(now), this.#catchUpAt(now), this.#hopeEnds(), this.#awaitedUntil(), ...ofGateways);
   }
 }

@@ -6,12 +6,14 @@
 
 /** At how many gateways a voter waits before the timer applies. */
 const freePlaces = 2;
-/** The timer is the second while that many are answering, and otherwise at most the first. */
-const [silentWaitMs, answeredWaitMs] = [30_000, 120_000];
+/** The timer is at most the first unless that many are answering. It is then the second, or the third once freelyTried are tried. */
+const [silentWaitMs, answeredWaitMs, settledWaitMs] = [30_000, 50_000, 120_000];
 /** At how many gateways a voter may wait before they are slow to try more, even in a hurry. */
 const freelyTried = 4;
 /** Bounds what a crowd adds to that, for each of them. */
 const longestSpacingMs = 8000;
+/** Takes a voter to the most gateways that a poll can have within the last 30 s. */
+const catchUpGapMs = 400;
 
 export class Widening {
   /** @type {number[]} */
@@ -22,6 +24,11 @@ export class Widening {
   #silence;
   #triedAt = -Infinity;
   #isHurried = false;
+  /** When the first was tried. */
+  beganAt = -Infinity;
+  /** The soonest that the last could have been tried, with no timer. */
+  #pacedAt = -Infinity;
+  #wasHeldBack = false;
 
   /**
    * @param {Standing[]} gateways
@@ -40,10 +47,24 @@ export class Widening {
    * @param {number} now
    */
   hurry(now) {
+    this.#wasHeldBack ||= this.isTimed();
     if (now < this.hurryAt) return false;
     const wasTimed = this.isTimed();
     this.#isHurried = true;
     return wasTimed;
+  }
+
+  /** Whether the timer has applied, and has ended. It must cost nobody their vote, so the voter then makes up for it. */
+  isCatchingUp() {
+    return this.#wasHeldBack && this.#isHurried;
+  }
+
+  /**
+   * Returns when such a voter tries one more gateway, however the others are doing.
+   * @param {number} now
+   */
+  catchUpAt(now) {
+    return this.isCatchingUp() && this.#untried.length > 0 ? Math.max(this.#triedAt + catchUpGapMs, this.#pacedAt + this.#spacing(now)) : Infinity;
   }
 
   /** Whether the timer alone says when one more gateway is tried. */
@@ -66,6 +87,8 @@ export class Widening {
   next(now) {
     const next = this.#untried.shift();
     if (next === undefined) return undefined;
+    if (this.tried.length === 0) this.beganAt = this.#pacedAt = now;
+    this.#pacedAt += this.#spacing(now);
     this.tried.push(next);
     this.#triedAt = now;
     return this.#gateways[next];
@@ -83,7 +106,7 @@ export class Widening {
   /** @param {number} now */
   #timer(now) {
     if (!this.isTimed()) return 0;
-    if (this.#count((g) => g.answers && g.isAlive(now) && !g.isOutOfTouch) >= freePlaces) return answeredWaitMs;
+    if (this.#count((g) => g.answers && g.isAlive(now) && !g.isOutOfTouch) >= freePlaces) return this.tried.length < freelyTried ? answeredWaitMs : settledWaitMs;
     return Math.max(this.#silence, Math.min(Math.floor((this.hurryAt - this.#triedAt) / 2), silentWaitMs));
   }
 
