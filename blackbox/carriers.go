@@ -17,14 +17,14 @@ func (s *strike) homeOf(job *api.Job) []*node {
 
 // carrierOfShares waits for the target's total.
 func (s *strike) carrierOfShares() []*node {
-	return s.homeOf(s.awaitStage(s.target, api.Stage_STAGE_DECRYPTING, s.Close, 40))
+	return s.homeOf(s.awaitStage(s.target, api.Stage_STAGE_DECRYPTING, s.Close, 15))
 }
 
 // carrierOfDealings waits for the draw of the poll that is requested about the target's close.
 func (s *strike) carrierOfDealings() []*node {
 	for _, p := range s.Polls {
 		if p.Kind == keyedInFault && p.Close == s.Close+period.Milliseconds() {
-			return s.homeOf(s.awaitStage(p, api.Stage_STAGE_KEYGEN, s.Close-300, 250))
+			return s.homeOf(s.awaitStage(p, api.Stage_STAGE_KEYGEN, s.Close-300, 60))
 		}
 	}
 	return nil
