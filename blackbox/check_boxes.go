@@ -25,6 +25,29 @@ func count(nodes []string, is func(string) bool) (n int) {
 	return n
 }
 
+// hadNoShard is true if, in edition 5, every shard lacked Q working boxes at some instant. No poll is sold then.
+func (c *checker) hadNoShard(from, until int64) bool {
+	return c.editionAt(until) >= 5 && c.during(from, until, func(at int64) bool {
+		t := c.termAt(at)
+		return !slices.ContainsFunc(t.Shards, func(boxes []string) bool {
+			return count(boxes, func(b string) bool { return c.sure(b, at) }) >= t.Signers
+		})
+	}) > 0
+}
+
+// soldWhereItWorks gives sound gateways W until their next probe of a shard, and W for that to fail: P62.
+func (c *checker) soldWhereItWorks(p *Poll) {
+	const noticedIn = 2*silence + seenWithin
+	made := p.Job.GetRequested().GetTimeMs()
+	if c.editionAt(made-noticedIn) >= 5 && c.Liar == "" && c.during(made-noticedIn, made, func(at int64) bool {
+		t := c.termAt(at)
+		return c.quorum(at) && count(c.Gateways, func(g string) bool { return c.sure(g, at) }) == len(c.Gateways) &&
+			count(t.boxesOf(p), func(b string) bool { return !c.in(b, at, "dead", "paused") }) < t.Signers
+	}) == noticedIn {
+		c.fail("P62: job %d was sold into a shard that had been out for %d ms", p.ID, noticedIn)
+	}
+}
+
 // lostBoxes is true if Q of a poll's boxes lacked ballots at once, between its key and some time.
 func (c *checker) lostBoxes(p *Poll, until int64) bool {
 	return p.Job.Keyed != nil && c.during(p.Job.Keyed.TimeMs, until, func(at int64) bool {

@@ -20,12 +20,15 @@ func (c *checker) request(p *Poll) {
 		if made := p.Job.GetRequested().GetTimeMs(); made > c.lastMoment(p, made) {
 			c.fail("P25: job %d was made only %d ms before its close", p.ID, p.Close-made)
 		}
+		c.soldWhereItWorks(p)
 		return
 	}
 	last := c.lastMoment(p, a.Done)
 	switch {
 	case a.Says == "InvalidJob" && a.Done+slack > last:
 		c.heldUp("a request", answers, last)
+	case a.Says == "NetworkFull" && c.hadNoShard(a.Sent-seenWithin, a.Done):
+		c.tally["requests refused while every shard was out"]++
 	case !a.expired():
 		c.fail("P25: a sound request was answered %v", answers)
 	}

@@ -101,6 +101,12 @@ var boxLies = []lie{
 	{"no key for lack of boxes, before edition 5", "members live", func(h *History, p *Poll, c *Cast, t *Transfer) {
 		missKey(h, p, 4, 0, api.Failure_FAILURE_LEDGER_UNAVAILABLE)
 	}},
+	{"a request refused with Q boxes live", "sound request", func(h *History, p *Poll, c *Cast, t *Transfer) { refuseAsFull(h, p, 5, h.Signers) }},
+	{"a request refused for lack of boxes, before edition 5", "sound request", func(h *History, p *Poll, c *Cast, t *Transfer) { refuseAsFull(h, p, 4, 0) }},
+	{"a poll sold into a dead shard", "had been out", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		killBoxes(h, 5, h.Signers-1)
+		p.Job.Requested.TimeMs = p.Close
+	}},
 	{"members blamed for a lack of ballots", "who take no ballots", func(h *History, p *Poll, c *Cast, t *Transfer) {
 		p.Job.Stage, p.Job.Final.Failure = api.Stage_STAGE_FAILED, api.Failure_FAILURE_COMMITTEE_UNREACHABLE
 	}},
@@ -156,8 +162,8 @@ func addTicket(h *History, p *Poll, c *Cast, outcome string) *Cast {
 	return lost
 }
 
-// missKey fails a poll at the end of its key window. Its boxes ran apart, and only so many were live.
-func missKey(h *History, p *Poll, edition, live int, reason api.Failure) {
+// killBoxes has the boxes run apart, and only so many be live.
+func killBoxes(h *History, edition, live int) {
 	h.Spans, h.Edition, h.Shards = nil, edition, [][]string{nil}
 	for i, replica := range h.Replicas {
 		h.Shards[0] = append(h.Shards[0], "box of "+replica)
@@ -165,6 +171,16 @@ func missKey(h *History, p *Poll, edition, live int, reason api.Failure) {
 			h.Spans = append(h.Spans, &Span{h.Shards[0][i], "dead", 0, forever})
 		}
 	}
+}
+
+func refuseAsFull(h *History, p *Poll, edition, live int) {
+	killBoxes(h, edition, live)
+	h.Polls = append(h.Polls, &Poll{Close: p.Close + 60_000, Answers: []Answer{{Says: "NetworkFull", Sent: p.Close, Done: p.Close + 100}}})
+}
+
+// missKey fails a poll at the end of its key window.
+func missKey(h *History, p *Poll, edition, live int, reason api.Failure) {
+	killBoxes(h, edition, live)
 	job := p.Job
 	job.Stage, job.Dealings, job.Keyed, job.Sealed = api.Stage_STAGE_FAILED, nil, nil, nil
 	job.Final.Failure, job.Final.TimeMs = reason, job.Drawn.TimeMs+p.KeyWin

@@ -1002,6 +1002,10 @@ None of these changes has had a second reader.
 
 - `ledger.TestAReplicaPassesOnOnlyTheTrueWork` wanted `Unavailable` for a sum while two boxes of three lied. It now wants the true sum then, and `Unavailable` while all three lie. **Second reading:** stricter, and no false sum passes.
 - The outside check counts a poll's shard in its key window from edition 5, as the promises do. That was changed before any run had failed by it. It excuses a key that had under Q boxes, and no longer lets members be named for one. Three planted lies hold it to both.
+- It called any `NetworkFull` a violation, and `boxdisks` failed by that, with all four disks full. Edition 5 refuses so by design. It now accepts that only if no shard had Q working boxes between 2 s before the request and its answer.
+  In return a poll that is sold into a shard that has been dead for 8 s is a violation. Three more lies are planted.
+
+None of these has had a second reader.
 - `TestAPieceWaitsOnlyIfAnotherHasJustLeft` is now `TestAPollsLastPiece…`. Its polls lack only one dealing, since an earlier one now waits for the last. Its assertions are the same, and `company_test.go` bounds the new wait.
 - `TestTheTwoKindsOfWarning` requires "Up to" before a count that two gateways made.
 
