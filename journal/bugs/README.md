@@ -116,6 +116,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 ## Mended
 
 - [No result could be read while two boxes of four were lost](result-needed-q-boxes.md)
+- [A replica's start waited for a compaction that synced its tables one by one](start-waited-for-a-compaction.md)
 - [One padded command could give replicas of 3.1 and of 4 different states](padded-command-parts-the-builds.md)
 - [The timer kept an early voter from gateways that 3.1 reached](timer-kept-voters-from-gateways.md)
 - [A stub that came while its connection waited was dated late](stub-dated-after-its-turn.md)

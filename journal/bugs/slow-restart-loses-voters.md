@@ -19,7 +19,7 @@ Fewer syncs would only move that bound: a vote, an entry and a floor must each b
 
 - *Is a start wasteful?* We guessed so, and it is not. Alone, a replica reads a small folder in 55 to 68 ms, and uses 0.25 s of a processor in its first second.
   Four that restarted on two cores, beside 12 operators, the gateways and the checker, had a leader after 1.0, 1.3 and 1.9 s, the last with one old disk. Those cores were 80 to 92% busy.
-  The profile is flat: page faults 15%, handshakes 8%, opening stores 6%, compaction 4%. So on a crowded machine the time is that of waiting for a processor. The check's one read of 5.4 s did not come again, and is not explained.
+  The profile is flat: page faults 15%, handshakes 8%, opening stores 6%, compaction 4%. So on a crowded machine the time is that of waiting for a processor. The check's one read of 5.4 s did not come again. It was probably [a compaction](start-waited-for-a-compaction.md).
 - *Elections were still voided on slow disks.* One with a quick disk canvassed again, and the slow ones granted that as soon as their votes were written. Or the candidate itself stood again, and dropped its votes.
   Now no pre-vote is given while a vote is being written or counted, and a candidate waits three times as long as its own took. In the failing test's seed 3, the lasting leader came after 1.8 s, not 6.0.
   Over 20 seeds, 116 voters were lost before, 103 with the first change and 83 with both. With writes of up to 0.8 s none is lost, before or after.

@@ -3,6 +3,7 @@ package store
 import (
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -14,16 +15,19 @@ type tableSyncer struct {
 	*Disk
 	// unsynced is held for reading by each table that Pebble has closed, until it is durable.
 	unsynced sync.RWMutex
+	// opening is set while Pebble opens, since it then waits for any compaction that its flush sets off.
+	// Later ones are large, and sync for themselves, so that no flush waits for them.
+	opening atomic.Bool
 }
 
-// flushed is Pebble's name for the tables that it writes from memory. Others must not be put off:
+// These are Pebble's names for the tables that it writes from memory, and from other tables. Others must not be put off:
 // those that it copies from a snapshot are part of the database once the write-ahead log names them.
-const flushed vfs.DiskWriteCategory = "pebble-memtable-flush"
+const flushed, compacted vfs.DiskWriteCategory = "pebble-memtable-flush", "pebble-compaction"
 
 func (t *tableSyncer) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, _ := t.Disk.Create(name, category) // a failure stops the disk
 	switch base := t.PathBase(name); {
-	case strings.HasSuffix(base, ".sst") && category == flushed:
+	case strings.HasSuffix(base, ".sst") && (category == flushed || (category == compacted && t.opening.Load())):
 		return tableFile{f, t}, nil
 	case strings.HasPrefix(base, "MANIFEST-"):
 		listing := new(sync.WaitGroup)

@@ -57,9 +57,67 @@ func TestAStartSyncsItsTablesSideBySide(t *testing.T) {
 	s.Close()
 }
 
-// Tables are slow to sync, and the power fails at each operation of a start in turn.
-func TestAPowerCutDuringAStartLosesNoTable(t *testing.T) {
+// compactingAtStart is a disk from which a start will write those tables, and then compact them with the last start's.
+func compactingAtStart(t *testing.T) *vfs.MemFS {
 	fs := crashedWithTables(t)
+	s, _ := mustOpen(t, config(fs, "data"))
+	defer s.Close()
+	for _, name := range tableNames {
+		fill(s, name, core.Position{Term: 1, Index: 8})
+	}
+	return afterPowerCut(fs)
+}
+
+// A sorter notes which files a compaction has made.
+type sorter struct {
+	vfs.FS
+	ofCompaction *sync.Map
+}
+
+func (s sorter) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == "pebble-compaction" {
+		s.ofCompaction.Store(name, true)
+	}
+	return s.FS.Create(name, category)
+}
+
+// Pebble's Open waits for a compaction that its own flush has set off.
+func TestAStartSyncsTheTablesOfItsCompactionSideBySide(t *testing.T) {
+	var ofCompaction sync.Map
+	var begun atomic.Int32
+	together := make(chan struct{})
+	release := sync.OnceFunc(func() { close(together) })
+	s, _ := mustOpen(t, config(sorter{errorfs.Wrap(compactingAtStart(t), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if _, is := ofCompaction.Load(op.Path); !is || !syncsTable(op) {
+			return nil
+		}
+		if begun.Add(1) == 2 {
+			release()
+		}
+		select {
+		case <-together:
+		case <-time.After(10 * time.Second):
+			t.Error("the next table waits for this one's sync")
+			release()
+		}
+		return nil
+	})), &ofCompaction}, "data"))
+	defer s.Close()
+	if begun.Load() < 2 {
+		t.Errorf("the start compacted into %d tables", begun.Load())
+	}
+}
+
+func TestAPowerCutDuringAStartLosesNoTable(t *testing.T) {
+	cutPowerDuringAStart(t, crashedWithTables(t))
+}
+
+func TestAPowerCutDuringAStartsCompactionLosesNoTable(t *testing.T) {
+	cutPowerDuringAStart(t, compactingAtStart(t))
+}
+
+// Tables are slow to sync, and the power fails at each operation of a start in turn.
+func cutPowerDuringAStart(t *testing.T, fs *vfs.MemFS) {
 	cuts := make(chan *vfs.MemFS, 10_000)
 	s, want := mustOpen(t, config(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if syncsTable(op) {
