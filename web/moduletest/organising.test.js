@@ -7,6 +7,7 @@ import { issuerOf } from "../module/organising/issuer.js";
 import { RollBook } from "../module/organising/rollbook.js";
 import { StandingRoll } from "../module/organising/standing.js";
 import { Refusal } from "../module/refusal.js";
+import { fetchToOpen } from "../module/tally/open.js";
 import { weighingOf } from "../module/weighing.js";
 
 const secret = new Uint8Array(32).fill(7);
@@ -68,4 +69,13 @@ test("no link is heavier than an open poll was told of", async () => {
   open.pop();
   await roll.replace(9);
   roll.issue(9, { weight: 900 });
+});
+
+test("a wide poll's shares are asked for with its number, and its total without", async () => {
+  const asked = [];
+  const spec = { version: 3, threshold: 2, maxVoters: 10, maxWeight: 10, usedBreakdowns: [], questions: [{ options: ["a", "b"], min: 1, max: 1 }] };
+  const record = { id: 7, requested: { spec }, closed: { totalHash: "total" }, final: { shares: [{ member: 1, proofHash: "share" }], turnout: { ballots: 1 } } };
+  const call = (_, request) => Promise.reject(new Refusal("Unavailable", `${asked.push(request)}`));
+  await assert.rejects(fetchToOpen(record, "toy", call), { reason: "Unavailable" });
+  assert.equal(JSON.stringify(asked), `[{"hashes":["total"]},{"hashes":["share"],"job":7}]`);
 });
