@@ -34,6 +34,8 @@ func TestEveryCommandKeepsItsTimeoutWithTooFewSigners(t *testing.T) {
 	for range 4 { // each command waits for its turn at a roll
 		s.Run("roll create members.csv")
 	}
+	s.Write("election.yaml", "title: Officers\nroll: members.csv\ncloses: 1h\nearliest-close: 0s\ncontests:\n  - {title: Chair, options: [A, B]}\n  - {title: Clerk, options: [C, D]}\n")
+	s.Run("election create election.yaml") // roll 10, and polls 11 and 12
 	open := s.Pass("poll-2-credentials.csv")
 	challenge := strings.Fields(s.Run("vote " + open + " For --challenge"))
 	s.Write("early.json", s.Run("checkpoint get --json"))
@@ -66,6 +68,8 @@ func TestEveryCommandKeepsItsTimeoutWithTooFewSigners(t *testing.T) {
 		clitest.CreatePoll, clitest.CreatePoll + "--quote", "poll draft copy.yaml --copy 1", "poll show 2", "poll list", "poll cancel 3", "poll watch 99",
 		"poll issue 2 --voters 1", "poll invite 3", "poll remind 4", "poll voters 5", "poll extend 2 --closes 4h", "poll close 2", "poll release 99",
 		"roll create members.csv", "roll add 6 members.csv", "roll remove 7 ann@example.org", "roll replace 8 ann@example.org", "roll update 9 members.csv", "roll invite 6", "roll voters 7",
+		"election quote election.yaml", "election create election.yaml --credentials again.csv", "election show 11", "election extend 11 --closes 2h", "election close 11", "election cancel 11",
+		"election results 11", "election release 11", "election export 11", "election audit 11",
 		"vote " + ended + " For", "vote " + ended + " Against", "vote " + open + " For --challenge --save-in again", "ballot check " + challenge[len(challenge)-1], "receipt get 1 " + s.Serial(0),
 		"checkpoint get", "checkpoint compare early.json late.json", "genesis fetch --genesis fetched.json",
 		"settings show", "settings propose other.json", "settings submit next.json",
