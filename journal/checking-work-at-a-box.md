@@ -49,7 +49,7 @@ Preparing took 1.2 ms a poll, and loading one again took 0.7 ms, mostly from the
 
 - **Overload fed on itself.** On three cores, version 3.1 completed 300 polls of 300, and the first build of edition 5 completed 98. Members sent each piece to more boxes after 3 s, so one box carried 3,170 shares where its part was 370.
   The carriers then raced, and each share that came too late had its whole batch refused and sent again. A box now checks such a share all the same, and keeps the sound pieces of a store that it refuses. The larger cure was in the carrier, and this part's own gain was not measured.
-  With both, at c26d92e5, 248 completed. The close drained, but 48 polls got no key in time, so that run lost to 3.1, [which is now mended](keys-under-overload.md): 696 ms of CPU a poll against 594, once each on a crowded machine. It has 100 operators, four replicas and one shard apart, and its polls are requested over 23 s and close at 60 s.
+  With both, at c26d92e5, 248 completed. The close drained, but 48 polls got no key in time, so that run lost to 3.1 ([what followed](keys-under-overload.md)): 696 ms of CPU a poll against 594, once each on a crowded machine. It has 100 operators, four replicas and one shard apart, and its polls are requested over 23 s and close at 60 s.
   Signing for a late piece *unchecked* would be cheaper still. But it is late only in this history, so replicas that fork could then have a false one taken.
 - **A poll that closed before edition 3** was never carried, so the store did not list it, and no box would take its shares. Only the recorded networks of version 2 showed that, in `TestASlowUpgradeFailsNoPoll`.
 - **A box refused the slices of an ended poll** whose dealings it had not signed for. With one signer down, Q boxes could then not agree for a quick audit. It now fetches them.

@@ -44,6 +44,19 @@ Where most members' links are slow and a few committees are quick, the window is
 
 Two smaller changes were not measured by themselves. A box decodes a store's pieces in place, where two copies took up to 5 ms a poll. And a table of twiddles raises each root once, where that took 2.4 ms a poll in a rush.
 
+## All together, beside 3.1
+
+Three pairs, with the cores swapped in the second. A run of CI shared those cores, so both builds had less than three.
+
+| | Version 3.1 | Edition 5 |
+|---|---|---|
+| Complete, of 300 | 257, 237, 234 | 300, 300, 232 |
+| CPU of all nodes, ms for each poll requested | 549, 548, 545 | 613, 624, 620 |
+| Worst tally, s | 14.7, 13.3, 17.9 | 19.9, 18.4, 19.6 |
+
+In the third, two polls also ended as `KeyGenTimeout`, which none did in 3.1. With the cores to itself, and not in a pair, edition 5 completed 300 at 640 ms and 14.5 s, and 3.1 completed 300 at 572 ms and 9.2 s.
+**So here a poll still costs about an eighth more than in 3.1, and its tally is slower.** In that close one box checked 1,867 shares where its part was 1,350, since members send copies after 2 s. That is not mended.
+
 ## Where a close goes
 
 In `rush`, two thirds of a tally lie between the total and the first share. But a poll's shares now reach the log together, so that stage has all of their making, checking, storing and logging.
