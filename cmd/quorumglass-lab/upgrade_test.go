@@ -1,11 +1,14 @@
 package main
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
@@ -30,6 +33,33 @@ func TestARollingUpgradeFromVersion31(t *testing.T) {
 			if err := command(t.Context(), t, append([]string{"upgrade", "--from", old, "--bin", today, "--dir", t.TempDir()}, strings.Fields(course)...)...); err != nil {
 				t.Error(err)
 			}
+		})
+	}
+}
+
+// A snapshot is taken only if two replicas have the same state, and here those are of two versions.
+func TestReplicasOfBothVersionsGiveOneSnapshot(t *testing.T) {
+	bugtest.Heavy(t)
+	today, source := product(t), buildVersion31(t)
+	old := filepath.Join(source, "quorumglass")
+	flags := func(node *devnet.Node) []string {
+		return map[devnet.Kind][]string{devnet.Ledger: {"--log-mib=1"}}[node.Kind]
+	}
+	d := newDesk(t, source, devnet.Config{Flags: flags})
+	d.restart(d.Ledgers[0], today)
+	third := d.Ledgers[2]
+	for installs, binary := range []string{today, old} {
+		third.Kill()
+		d.must(os.RemoveAll(third.DataDir))
+		polls := slices.Concat(d.create(), d.create(), d.create())
+		d.vote(0, polls)
+		d.vote(1, polls[:len(oldKinds)])
+		d.close(polls[:len(oldKinds)])
+		third.Install(binary)
+		d.must(third.Start())
+		d.until(func() bool {
+			log, _ := os.ReadFile(third.LogPath)
+			return strings.Count(string(log), "installed a snapshot") > installs && d.isOpen(third)
 		})
 	}
 }

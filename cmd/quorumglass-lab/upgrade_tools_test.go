@@ -16,9 +16,12 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 )
 
@@ -35,16 +38,16 @@ type desk struct {
 }
 
 type oldPoll struct {
-	id           uint64
-	kind, answer string
-	passes       []string
+	id     uint64
+	kind   string
+	passes []string
 }
 
 var oldKinds = map[string][]string{
 	"plain":   {"--option=A", "--option=B", "--voters=3"},
 	"locked":  {"--option=A", "--option=B", "--voters=3", "--locked"},
 	"changed": {"--option=A", "--option=B", "--voters=3", "--changes=1"},
-	"wide":    {"--option=A", "--option=B", "--option=C", "--option=D", "--option=E", "--option=F", "--voters=3", "--kind=stv", "--seats=2"},
+	"wide":    {"--option=A", "--option=B", "--option=C", "--voters=700", "--kind=stv", "--seats=2"},
 	"roll":    {"--option=A", "--option=B"},
 }
 
@@ -59,11 +62,10 @@ func TestTheToolsOfVersion31WorkAcrossAnUpgrade(t *testing.T) {
 	}
 	for name, shards := range map[string]int{"boxes inside": 0, "boxes apart": 1} {
 		t.Run(name, func(t *testing.T) {
-			n := devnettest.Start(t, devnet.Config{Binary: filepath.Join(source, "quorumglass"), Profile: "standard", Ledgers: 3, Shards: shards, Gateways: 2, Stakes: devnet.EqualStakes(operators)})
-			d := &desk{T: t, Network: n, ledger: ledgerclient.New(n.Genesis, ledgerclient.Options{}), source: source, dir: t.TempDir()}
-			defer d.ledger.Close()
+			t.Parallel()
+			d := newDesk(t, source, devnet.Config{Shards: shards})
 			polls := d.upgradeAmidPolls(next)
-			for _, gateway := range n.GatewayURLs() {
+			for _, gateway := range d.GatewayURLs() {
 				for _, p := range polls {
 					d.check(p, gateway, today)
 				}
@@ -73,9 +75,18 @@ func TestTheToolsOfVersion31WorkAcrossAnUpgrade(t *testing.T) {
 	}
 }
 
-func (d *desk) upgradeAmidPolls(next string) []*oldPoll {
+// newDesk starts a network of version 3.1, and makes a standing roll.
+func newDesk(t *testing.T, source string, config devnet.Config) *desk {
+	config.Binary, config.Profile, config.Ledgers, config.Gateways, config.Stakes = filepath.Join(source, "quorumglass"), "standard", 3, 2, devnet.EqualStakes(operators)
+	n := devnettest.Start(t, config)
+	d := &desk{T: t, Network: n, ledger: ledgerclient.New(n.Genesis, ledgerclient.Options{}), source: source, dir: t.TempDir()}
+	t.Cleanup(d.ledger.Close)
 	d.must(os.WriteFile(filepath.Join(d.dir, "club.csv"), []byte("name\nAda\nBo\nCy\n"), 0o600))
 	d.roll = fmt.Sprint(d.field(d.run("roll", "create", "club.csv", "--credentials=club-passes.csv", "--json"), "roll"))
+	return d
+}
+
+func (d *desk) upgradeAmidPolls(next string) []*oldPoll {
 	ended, open, decrypting := d.create(), d.create(), d.create()
 	d.vote(0, ended, open, decrypting)
 	d.vote(1, ended, decrypting)
@@ -184,15 +195,20 @@ func (d *desk) restart(node *devnet.Node, binary string) {
 	node.Install(binary)
 	node.Stop()
 	d.must(node.Start())
-	if node.Kind != devnet.Operator {
-		d.must(d.AwaitLedger(d.Context(), 0))
+	if node.Kind == devnet.Ledger {
+		d.until(func() bool { return d.isOpen(node) })
 	}
+}
+
+func (d *desk) isOpen(replica *devnet.Node) bool {
+	status, _ := d.ledger.GetStatus(hedge.Pin(d.Context(), replica.Index), new(api.GetStatusRequest))
+	return status.GetOpen() && status.Leader != 0
 }
 
 // create makes one poll of each kind.
 func (d *desk) create() (polls []*oldPoll) {
 	for kind, flags := range oldKinds {
-		p, passes := &oldPoll{kind: kind, answer: "B"}, filepath.Join(d.TempDir(), "passes.csv")
+		p, passes := &oldPoll{kind: kind}, filepath.Join(d.TempDir(), "passes.csv")
 		own := "--credentials=" + passes
 		if kind == "roll" {
 			own, passes = "--roll-id="+d.roll, filepath.Join(d.dir, "club-passes.csv")
@@ -200,6 +216,9 @@ func (d *desk) create() (polls []*oldPoll) {
 		said := d.run(slices.Concat([]string{"poll", "create", "--title=Which?", "--no-wait", "--json", "--min-ballots=2", "--earliest-close=0s", "--key-window=10m",
 			fmt.Sprint("--committee=", operators), fmt.Sprint("--threshold=", threshold), own}, flags)...)
 		p.id = uint64(d.field(said, "poll").(float64))
+		if params, err := records.Params(bfv.Standard, d.job(p).Spec()); err != nil || records.Wide(params) != (kind == "wide") {
+			d.Fatalf("poll %d is not %s: %v", p.id, kind, err)
+		}
 		text, err := os.ReadFile(passes)
 		d.must(err)
 		rows, err := csv.NewReader(strings.NewReader(string(text))).ReadAll()
@@ -221,7 +240,7 @@ func (d *desk) vote(voter int, polls ...[]*oldPoll) {
 		if p.kind == "changed" {
 			args = append(args, fmt.Sprint("--change=", d.field(d.run(append(args, "A")...), "change_code")))
 		}
-		d.run(append(args, p.answer)...)
+		d.run(append(args, "B")...)
 	}
 }
 

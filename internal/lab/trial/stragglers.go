@@ -20,8 +20,8 @@ const laggards = Members / 2
 // shard until the edition has begun. builds.Next must not wait long for them: see [BuildImpatient].
 // Then no poll can do without those operators, while the ledger loses its leader, has a replica restored, and is handed over.
 func Stragglers(profile string, builds Builds, course Course, spare float64) *Trial {
-	// A box that runs apart takes ten seconds to be ready.
-	u := newUpgrade(profile, course, float64(75+65*course.Shards)+spare)
+	const longer = 75
+	u := newUpgrade(profile, course, longer+spare)
 	u.Script.Direct = true
 	for i := 1; i < len(u.Workload.Polls); i += 2 {
 		u.Workload.Polls[i].Changes = workload.Changes{Allowed: 2, Share: 0.2}

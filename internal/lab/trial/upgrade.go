@@ -67,8 +67,9 @@ func (u *upgrade) inOrder(nodes ...[]*devnet.Node) []*devnet.Node {
 }
 
 func newUpgrade(profile string, course Course, spare float64) *upgrade {
-	const usual = 45
-	lastClose := usual + spare
+	// A box that runs apart takes ten seconds to be ready, and a shard has five.
+	const usual, forAShard = 45, 65
+	lastClose := usual + float64(forAShard*course.Shards) + spare
 	early, late, straddling := Polls(12, 40, 0), Polls(12, 40, 0), Polls(1, int(600*lastClose/usual), lastClose)
 	early.Requested, early.Closes = workload.Range{1, 6}, workload.Range{14, 28}
 	late.Requested, late.Closes = workload.Range{6, 26}, workload.Range{34, usual}
