@@ -46,6 +46,7 @@ before this repository and is not in it.
 | [box-store](box-store.md) | how a ballot box keeps ballots, and what a shard costs |
 | [work-in-the-store](work-in-the-store.md) | how a box keeps dealings and shares |
 | [review-of-work-at-the-boxes](review-of-work-at-the-boxes.md) | tries to lose a dealing or a share |
+| [upgrade-to-edition-5](upgrade-to-edition-5.md) | a network of 3.1 upgraded under load, with half of its operators left behind |
 | [boxes-from-memory](boxes-from-memory.md) | what a box keeps in memory for a ballot, and where the rest of its time goes |
 | [replica-engine](replica-engine.md) | driving raft from a core with no I/O |
 | [recovery-gate](recovery-gate.md) | coming back with an old or empty disk |
