@@ -16,6 +16,9 @@ It lost no piece and got no wrong sum. It had honest members named in three ways
 All three namings have one root. Words for no piece show that a shard serves, and only a *slow* try makes a box behind. So whatever makes every try
 fail at once is held against the members. Look there first for the next such bug.
 
+The carrier's own tests also failed 4 runs of 28 under the race detector. They read a counter without its lock, and the detector [crashes on simulated time](ci.md#the-race-detector-on-simulated-time).
+They now take the lock, and with `-short` use one processor. No assertion changed, and 65 runs then passed.
+
 ## Played, and found sound
 
 These were real nodes on simulated time, at 2 of 3 and the toy profile, with the boxes apart, unless a row says otherwise. None is kept as a test: they take too long for CI.

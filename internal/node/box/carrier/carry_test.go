@@ -56,8 +56,8 @@ func TestOnlyWhatAPollNeedsIsChecked(t *testing.T) {
 		var step api.CarryResponse_Step
 		spare := <-r.send(r.piece(id, 5, "a"), func(response *api.CarryResponse) { step = response.Step })
 		r.wantTaken(needed...)
-		if api.ReasonOf(spare) != api.Reason_REASON_TOO_LATE || step != api.CarryResponse_STEP_SPARE || r.checks != 1+threshold {
-			t.Errorf("after %d checks, the spare heard %v and %v", r.checks, step, spare)
+		if api.ReasonOf(spare) != api.Reason_REASON_TOO_LATE || step != api.CarryResponse_STEP_SPARE || r.checked() != 1+threshold {
+			t.Errorf("after %d checks, the spare heard %v and %v", r.checked(), step, spare)
 		}
 	})
 }
@@ -178,8 +178,8 @@ func TestBoxesThatAreAllBusyAreSentOneCopyMoreAndNoOthersPolls(t *testing.T) {
 		time.Sleep(slowAfter)
 		verdicts = append(verdicts, r.send(r.piece(pollFor(1), 1, "a"), nil), r.send(r.piece(pollFor(0), 1, "a"), nil))
 		time.Sleep(5 * time.Second)
-		if _, stores := r.sent(); len(stores[2]) != slowPieces+1 || len(stores[3]) != 1 || r.checks != slowPieces+1 {
-			t.Errorf("it checked %d pieces, and sent the other boxes %d and %d stores", r.checks, len(stores[2]), len(stores[3]))
+		if _, stores := r.sent(); len(stores[2]) != slowPieces+1 || len(stores[3]) != 1 || r.checked() != slowPieces+1 {
+			t.Errorf("it checked %d pieces, and sent the other boxes %d and %d stores", r.checked(), len(stores[2]), len(stores[3]))
 		}
 		if waiting := r.waiting.Load(); waiting != int64(len(verdicts)) {
 			t.Errorf("only %d pieces make the box behind, so the others' members could be blamed", waiting)
@@ -202,11 +202,9 @@ func TestPiecesThatTheLedgerRefusesMakeNoLaneSlow(t *testing.T) {
 			verdicts = append(verdicts, r.send(r.piece(r.open(keygen, nil), 1, "a"), nil))
 		}
 		time.Sleep(gather)
-		r.mu.Lock()
-		if r.checks != len(verdicts) {
-			t.Errorf("it checked %d pieces of %d", r.checks, len(verdicts))
+		if r.checked() != len(verdicts) {
+			t.Errorf("it checked %d pieces of %d", r.checked(), len(verdicts))
 		}
-		r.mu.Unlock()
 		for _, verdict := range verdicts {
 			<-verdict
 		}
@@ -271,8 +269,8 @@ func TestWordsAreRenewedWithoutTheBytesUnlessABoxHasLostThem(t *testing.T) {
 		}
 		r.wantTaken(r.send(r.piece(r.open(keygen, nil), 1, "a"), nil))
 		_, stores := r.sent()
-		if whole := slices.DeleteFunc(stores[2], func(s *api.StoreWorkRequest) bool { return s.Pieces[0].Attachment == nil }); len(whole) != 2 || r.checks != 1 {
-			t.Errorf("the bytes were sent %d times, and checked here %d", len(whole), r.checks)
+		if whole := slices.DeleteFunc(stores[2], func(s *api.StoreWorkRequest) bool { return s.Pieces[0].Attachment == nil }); len(whole) != 2 || r.checked() != 1 {
+			t.Errorf("the bytes were sent %d times, and checked here %d", len(whole), r.checked())
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -57,6 +58,9 @@ func keyOf(kind string, number int) ed25519.PrivateKey {
 }
 
 func withRig(t *testing.T, test func(*testing.T, *rig)) {
+	if testing.Short() { // as under the race detector, which itself crashes if two simulated timers fire at once (journal/ci.md)
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	}
 	synctest.Test(t, func(t *testing.T) {
 		r := &rig{t: t, jobs: map[uint64]*api.Job{}, changed: make(chan struct{}), stores: map[uint32][]*api.StoreWorkRequest{}}
 		health := hedge.NewHealth(3, func(ctx context.Context, box int) error {
@@ -323,4 +327,11 @@ func (r *rig) edit(id uint64, change func(*api.Job)) {
 	change(job)
 	close(r.changed)
 	r.jobs[id], r.changed = job, make(chan struct{})
+}
+
+// checked counts the pieces that have been checked so far.
+func (r *rig) checked() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.checks
 }
