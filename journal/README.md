@@ -211,6 +211,7 @@ before this repository and is not in it.
 | [standing-rolls](standing-rolls.md) | a roll in the organiser's store, stale copies, and ten million members |
 | [election-of-contests](election-of-contests.md) | launching many polls once, finding them again, one ballot for a member, and moves between constituencies |
 | [a-meetings-pages](a-meetings-pages.md) | how 500 open pages learn of a motion, and which poll a link means |
+| [one-ballot-of-contests](one-ballot-of-contests.md) | how a link finds its contests, why each keeps its own booth, and what three cost beside one |
 | [changing-a-vote](changing-a-vote.md) | the change code, the parent ballot, and why a repeat undoes nothing |
 | [locked-results](locked-results.md) | a release that comes after a record is final |
 | [review-of-a-polls-life](review-of-a-polls-life.md) | second links, early votes and closing from far away |

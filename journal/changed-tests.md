@@ -998,6 +998,10 @@ None of these changes has had a second reader.
 - `TestAPollOfVersion3FromCreateToResults` and the browser's `TestEdition3/Result` require the warning of one gateway that was out, where they required its URL. That must now be in the JSON, the audit and the explorer's seal. The module's test expects a roll in a pass from edition 4 on.
 
 
+## A poll's details on the page
+
+- `TestElections` asserted that the page fetches no details until descriptions are asked for. It now must, since only they say whether there are translations, conditions or pictures ([why](one-ballot-of-contests.md#details-before-they-are-asked-for)). The test withholds them instead, and asserts that the form is shown and searched without them.
+
 ## The twelfth outside check
 
 - `ledger.TestAReplicaPassesOnOnlyTheTrueWork` wanted `Unavailable` for a sum while two boxes of three lied. It now wants the true sum then, and `Unavailable` while all three lie. **Second reading:** stricter, and no false sum passes.

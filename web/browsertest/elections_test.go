@@ -257,14 +257,13 @@ func (o *office) council(t *testing.T) {
 		return []voting.Answer{{max(0, voter%5-2)}, placing(20, first, (first+1+voter%7)%20)}
 	})
 	line := o.browser.newDevice(t, o.gateway)
+	release := line.withhold(t, "GetBlobs") // the form does not need the descriptions
 	page := line.browser.open(t, phone, e.links[0])
 	page.awaitScreen("questions")
 	wantAll(t, page.text("main"), "Your ranking will be published", "Seats to fill: 3", "up to 11", "at least 2/3", "ForAgainstAbstain")
 	page.fill("q1-search", "zoe")
 	page.await("#q1", "Found: 1 of 20")
-	if fetched := len(line.sent("GetBlobs")); fetched > 0 {
-		t.Errorf("the descriptions were fetched %d times before they were wanted", fetched)
-	}
+	release()
 	page.click("#q1-describe", ".about summary")
 	page.await(".about", "<b>Ferries</b> for allhttps://example.org/zoe")
 	page.inspect("elections-search")

@@ -2,6 +2,7 @@ package browsertest
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"log"
 	"maps"
@@ -136,6 +137,16 @@ func (w *wire) setFor(method string, mark []byte, f fault) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.faults[method], w.marks[method] = f, mark
+}
+
+// withhold keeps a method's answers back until they are released.
+func (w *wire) withhold(t testing.TB, method string) (release func()) {
+	held, release := context.WithCancel(t.Context())
+	w.set(method, func(forward func() []byte) []byte {
+		<-held.Done()
+		return forward()
+	})
+	return release
 }
 
 // sent returns the bodies of all calls of a method so far.

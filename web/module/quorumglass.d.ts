@@ -111,7 +111,7 @@ export interface Programme {
 }
 
 /** An election has the number of the member's first contest, and is whole once each of theirs is past making its key. */
-export type Entry = AgendaItem & { polls: AgendaItem[]; isWhole: boolean; isElection?: true };
+export type Entry = AgendaItem & { polls: AgendaItem[]; isWhole: boolean; isElection?: true; hasDetails?: boolean };
 
 export interface Network {
   /** In hex. */
@@ -130,6 +130,8 @@ export interface Network {
    * Of those that have ended it has only a standing roll's last 50, and only since the gateway began.
    */
   agenda(roll: number, options?: Following): AsyncGenerator<AgendaItem[]>;
+  /** Fetches the same details, for all that they add to the poll's questions. */
+  presentation(id: number, options?: Retrying): Promise<Presentation>;
   /**
    * Finds the one open election of a pass's roll, or that which a poll is part of. The reason is NotFound if there is
    * none, or several. A contest that one gateway lacks is sought at another.
@@ -317,6 +319,32 @@ export interface Detail {
   option: number;
   description: string;
   link: string;
+}
+
+/** What a poll's signed details add, for showing. A picture is a data: URL of a PNG or a JPEG. */
+export interface Presentation {
+  /** The poll's own, such as "en", and then its translations'. It may name none. */
+  readonly languages: string[];
+  readonly logo?: string;
+  /** It has no translation, condition, logo or picture. */
+  readonly isPlain: boolean;
+  /** The first of a reader's languages that the poll has, or else its own. */
+  languageFor(wanted: readonly string[]): string | undefined;
+  /** A text that is not translated stays as it is, here and below. */
+  textsIn(language?: string): Texts;
+  groupsOf(group: number, language?: string): string[];
+  /** Translates the whole poll's title, questions and options, and no group's. */
+  resultIn(result: Result, language?: string): Result;
+}
+
+export interface Texts {
+  title: string;
+  description: string;
+  organiser: string;
+  /** Ask one only if, for each of its conditions, the voter picked one of those options in the earlier question. Otherwise leave it unanswered. */
+  questions: (Question & { pictures: (string | undefined)[]; conditions: { earlier: number; options: number[] }[] })[];
+  details: Detail[];
+  election?: { title: string; description: string };
 }
 
 export type Answer = number[];

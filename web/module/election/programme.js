@@ -115,7 +115,7 @@ export class Programme {
       const known = this.#known.get(item.id);
       return known ? !known.election && known.poll.admits(this.#voter) : failed.length === 1 && failed[0] === item;
     };
-    const alone = items.filter(standsAlone).map((item) => ({ ...item, polls: [item], isWhole: true }));
+    const alone = items.filter(standsAlone).map((item) => ({ ...item, polls: [item], isWhole: true, hasDetails: this.#known.get(item.id)?.poll.hasDetails }));
     const elections = [...this.#elections.values()].flatMap(({ election }) => entryOf(election, items) ?? []);
     return { entries: [...alone, ...elections].sort((a, b) => b.id - a.id), unsorted: unknown.filter((item) => !standsAlone(item)) };
   }
@@ -245,5 +245,5 @@ function entryOf({ title, contests }, items) {
   if (!stage) return undefined;
   const soonest = (/** @type {"opensMs" | "closesMs"} */ time) => Math.min(...polls.filter((poll) => poll.stage === stage).map((poll) => poll[time]));
   const isWhole = polls.length === contests.length && polls.every(({ stage }) => stage !== "Drawing" && stage !== "KeyGen");
-  return { id: polls[0].id, title, stage, opensMs: soonest("opensMs"), closesMs: soonest("closesMs"), polls, isWhole, isElection: true };
+  return { id: polls[0].id, title, stage, opensMs: soonest("opensMs"), closesMs: soonest("closesMs"), polls, isWhole, isElection: true, hasDetails: true };
 }

@@ -44,21 +44,47 @@ export function ballotForm(questions, draft, { onSubmit, ...handlers }, ...endin
   return formOf(fields, onSubmit, fields.map((field) => field.element), ending);
 }
 
-/** A poll with no details has no fetchDetails. In a form of several polls, each has its own prefix, and a title that its only question need not repeat. */
-export function fieldsOf(questions, draft, { onChange, fetchDetails, prefix = "", title = "" }) {
+/** Whether the answers to the earlier questions meet all of a question's conditions. */
+const isAsked = ({ conditions = [] }, answerTo) => conditions.every(({ earlier, options }) => answerTo(earlier)?.some((picked) => options.includes(picked)));
+const blankOf = (question) => kinds[question.kind].blank(question);
+const isBlank = (question, answer) => String(answer) === String(kinds[question.kind].answer(question, blankOf(question)));
+
+/** A poll with no details has no fetchDetails, and one whose details have come has those too. In a form of several polls, each has its own prefix, and a title that its only question need not repeat. */
+export function fieldsOf(questions, draft, { onChange, fetchDetails, details, prefix = "", title = "" }) {
   const lists = questions.map((question) => new OptionList(question));
   // All are fetched at once, so that no gateway learns which option a voter reads about.
   const describe = async () => {
-    const details = await fetchDetails();
-    lists.forEach((list, i) => list.describe(details.filter(({ question }) => question === i)));
+    const fetched = await fetchDetails();
+    lists.forEach((list, i) => list.describe(fetched.filter(({ question }) => question === i)));
   };
   const hasOwnOptions = ({ kind, options }) => kind !== "motion" && options.length > 0;
-  const mayBeDescribed = (question) => fetchDetails && (hasOwnOptions(question) || !questions.some(hasOwnOptions));
+  const isDescribed = (i) => details.some(({ question, description, link }) => question === i && (description || link));
+  const mayBeDescribed = (question, i) => fetchDetails && (details ? isDescribed(i) : hasOwnOptions(question) || !questions.some(hasOwnOptions));
   // With the button always in view, the first question could pass for the only one.
   const position = (i) => questions.length > 1 && h("span.eyebrow", say("form.position", { number: i + 1, count: questions.length }), " ");
   const isTitled = ({ text }) => title && questions.length === 1 && (text === title || !text);
-  return questions.map((question, i) =>
-    questionField(question, draft[i], { name: `${prefix}q${i}`, unseenTitle: isTitled(question) && title, position: position(i), onChange, rows: lists[i], describe: mayBeDescribed(question) && describe }));
+  const changed = () => {
+    skip();
+    onChange();
+  };
+  const fieldOf = (question, i) =>
+    questionField(question, draft[i], { name: `${prefix}q${i}`, unseenTitle: isTitled(question) && title, position: position(i), onChange: changed, rows: lists[i], describe: mayBeDescribed(question, i) && describe });
+  const fields = questions.map(fieldOf);
+  // A question that is skipped loses its answer from the draft itself, so nothing that is out of sight can be cast.
+  const skip = () => questions.map((question, i) => {
+    const answerTo = (which) => questions[which] && kinds[questions[which].kind].answer(questions[which], draft[which]);
+    const isSkipped = !isAsked(question, answerTo) && !kinds[question.kind].complaint(question, blankOf(question));
+    const isWiped = isSkipped && JSON.stringify(draft[i]) !== JSON.stringify({ ...draft[i], ...blankOf(question) });
+    if (isWiped) {
+      Object.assign(draft[i], blankOf(question));
+      const { element } = fields[i];
+      element.replaceWith(Object.assign(fields[i], fieldOf(question, i)).element);
+    }
+    fields[i].element.hidden = isSkipped;
+    return isWiped;
+  }).includes(true);
+  if (skip()) onChange();
+  return fields;
 }
 
 /** It calls onSubmit once every field has a legal answer. */
@@ -110,7 +136,8 @@ function titleOf(question) {
 
 /** Repeats the voter's answers in words. Under a title, the only question need not repeat that. */
 export function answerList(questions, answers, title = "") {
-  return h("dl.answers", questions.map((question, i) => [
+  const isSkipped = (question, i) => !isAsked(question, (earlier) => answers[earlier]) && isBlank(question, answers[i]);
+  return h("dl.answers", questions.map((question, i) => !isSkipped(question, i) && [
     h(title && questions.length === 1 && [title, ""].includes(question.text) ? "dt.unseen" : "dt", titleOf(question)),
     kinds[question.kind].lines(question, answers[i]).map((line) => h("dd", line)),
   ]));

@@ -30,7 +30,7 @@ export class OptionList {
   #offer = h("div");
   #news = h("p.muted.small", { role: "status", tabindex: "-1" });
 
-  /** @param {Question} question */
+  /** @param {Question & {pictures?: (string | undefined)[]}} question */
   constructor(question) {
     this.#question = question;
     this.#texts = question.options.map((text, i) => searchable(`${text} ${question.categories?.find(({ options }) => options.includes(i))?.name ?? ""}`));
@@ -59,7 +59,8 @@ export class OptionList {
    */
   row(option, controls) {
     const about = h("div.about", this.#about(option));
-    const row = h("div.row", { hidden: !this.shows(option) }, controls, about);
+    const src = this.#question.pictures?.[option];
+    const row = h("div.row", { hidden: !this.shows(option) }, src ? h("div.pictured", h("img", { src, alt: true }), controls) : controls, about);
     this.#rows.set(option, { row, about });
     return row;
   }

@@ -14,6 +14,9 @@ let covering;
 let isCovered = false;
 let drawBanner;
 let isWaitingForWords = false;
+/** The language that the voter picked, and those that the polls have. The page itself may have no words in one. */
+let chosen;
+const pollLanguages = new Set();
 /** What has been learnt since the screen was chosen, and the parts of it that show that. */
 const news = {};
 let liveParts = [];
@@ -21,13 +24,32 @@ let liveParts = [];
 /** Without a network, the page is a preview. */
 export function startFrame(connected) {
   network = connected;
-  const chosen = chosenLanguage();
-  changeLanguage(Object.hasOwn(languages, chosen) ? chosen : preferredLanguage());
+  changeLanguage(chosenLanguage());
+}
+
+/** The voter's languages, the best first. */
+export const wantedLanguages = () => [chosen ?? [], navigator.languages].flat();
+
+export function offerLanguages(tags) {
+  const fresh = tags.filter((tag) => !pollLanguages.has(tag) && !Object.hasOwn(languages, rootOf(tag)));
+  for (const tag of fresh) pollLanguages.add(tag);
+  if (fresh.length > 0 && !isWaitingForWords) drawFrame();
+}
+
+const rootOf = (tag) => tag.split("-")[0];
+
+/** In that language itself. A tag can have the right form, and still be one that a browser refuses. */
+function nameOfLanguage(tag) {
+  try {
+    return new Intl.DisplayNames([tag, "en"], { type: "language" }).of(tag);
+  } catch {
+    return tag;
+  }
 }
 
 async function changeLanguage(code) {
-  isWaitingForWords = true;
-  await speak(code);
+  [chosen, isWaitingForWords] = [code, true];
+  await speak(Object.hasOwn(languages, code) ? code : preferredLanguage());
   isWaitingForWords = false;
   drawFrame();
   draw();
@@ -40,7 +62,10 @@ function drawFrame() {
     await changeLanguage(target.value);
     document.querySelector("#language select").focus();
   };
-  const choices = Object.entries(languages).map(([code, name]) => h("option", { value: code, lang: code, selected: code === lang }, name));
+  const offered = [...Object.entries(languages), ...[...pollLanguages].map((tag) => [tag, nameOfLanguage(tag)])];
+  const best = wantedLanguages().map((tag) => offered.find(([code]) => rootOf(code) === rootOf(tag))?.[0]).find(Boolean);
+  const selected = pollLanguages.has(chosen) ? chosen : pollLanguages.has(best) ? best : lang;
+  const choices = offered.map(([code, name]) => h("option", { value: code, lang: code, selected: code === selected }, name));
   fill(document.getElementById("language"), h("select", { "aria-label": say("frame.language"), onchange }, choices));
   fill(document.querySelector("footer"),
     network?.profile === "toy" && notice("warn", say("frame.toy"), say("frame.toy.text")),
@@ -92,8 +117,18 @@ export const setHall = (hall) => tell({ hall });
 
 const cutOff = ({ hall }) => hall?.isCutOff && notice("warn", say("refused.Unavailable"), say("agenda.cutOff"));
 const alsoOpen = ({ hall: { due, address } }) => due.length > 0 && h("a.button.primary", { id: "also-open", href: due.length > 1 ? address : due[0].address },
-  h("span", say("agenda.alsoOpen"), " ", due.map(({ id, title }, i) => [i > 0 && " · ", quoted(title || say("poll.numbered", { poll: String(id) }))])));
+  h("span", say("agenda.alsoOpen"), " ", due.map(({ id, titleNow }, i) => [i > 0 && " · ", quoted(titleNow() || say("poll.numbered", { poll: String(id) }))])));
 const wayOut = ({ hall }) => hall?.address && h("a.button", { id: "to-agenda", href: hall.address }, say("agenda.all"));
+
+/** Draws the same screen again, with texts that came late, and keeps the voter's place in it. */
+export function redraw() {
+  if (isWaitingForWords || isCovered || isShowing("code")) return;
+  const [{ id, name, value }, top] = [document.activeElement, scrollY];
+  draw();
+  const controls = [...main.querySelectorAll("input, button")];
+  controls.find((control) => (id ? control.id === id : name && control.name === name && control.value === value))?.focus({ preventScroll: true });
+  scrollTo(0, top);
+}
 
 /** Takes keyboard and screen reader to the new heading. */
 function draw() {

@@ -4,10 +4,11 @@ import { Booth } from "./booth.js";
 import { checkClock, now } from "./clock.js";
 import { Contests } from "./election/contests.js";
 import { isBusySending, setHall } from "./frame.js";
-import { agenda } from "./meeting.js";
+import { agenda, titleOfEntry } from "./meeting.js";
 import { followWhileShown } from "./news.js";
 import { opening } from "./screens.js";
 import { addressOf, Drawer, offeredPolls, pastPolls, rememberOffered, stateAt, withPastPolls } from "./storage.js";
+import { fetchTexts } from "./texts.js";
 
 /** @import { AgendaItem, Entry, Network, Poll, Voter } from "../../module/quorumglass.js" */
 
@@ -87,6 +88,7 @@ export class Hall {
 
   #sort() {
     const { entries, unsorted } = this.#programme.sort(this.#listed);
+    for (const { id, hasDetails } of entries) if (hasDetails) fetchTexts(this.#network, id);
     this.#items = withPastPolls(this.#network, this.#holder.poll, entries);
     this.#unsorted = unsorted.filter(({ stage }) => stage === "Drawing" || stage === "KeyGen" || stage === "Voting");
   }
@@ -227,7 +229,7 @@ export class Hall {
   #draw() {
     const isAway = Boolean(this.#booth ?? this.#opening);
     const allDue = this.#due();
-    const due = allDue.filter((entry) => isAway && !this.#isInBooth(entry)).map((item) => ({ ...item, address: this.#addressOf(item.id) }));
+    const due = allDue.filter((entry) => isAway && !this.#isInBooth(entry)).map((item) => ({ id: item.id, titleNow: () => titleOfEntry(item), address: this.#addressOf(item.id) }));
     setHall({ address: isAway && this.#addressOf(this.#holder.poll), due, isCutOff: this.#isCutOff, isWithdrawn: this.#isWithdrawn });
     if (isAway) return;
     this.#checkLink();

@@ -4,10 +4,14 @@ import { facts, h, notice, quoted } from "../common/dom.js";
 import { canSay, say, sayDate, sayNumber } from "../common/say.js";
 import { now } from "./clock.js";
 import { isShowing, live, show, tell } from "./frame.js";
+import { shown, shownResult } from "./texts.js";
 import { warningOf } from "./warning.js";
 
 /** @import { AgendaItem, QuestionResult, Result } from "../../module/quorumglass.js" */
-/** @typedef {AgendaItem & {address: string, hasVoted: boolean, isDue: boolean}} Entry */
+/** @typedef {AgendaItem & {isElection?: true, address: string, hasVoted: boolean, isDue: boolean}} Entry */
+
+/** @param {AgendaItem & {isElection?: true}} entry */
+export const titleOfEntry = (entry) => (entry.isElection ? (shown(entry).election?.title ?? entry.title) : shown(entry).title);
 
 /** @param {Entry} entry */
 function stateOf({ stage, opensMs, closesMs }) {
@@ -18,9 +22,9 @@ function stateOf({ stage, opensMs, closesMs }) {
 
 /** @param {Entry} entry */
 function line(entry) {
-  const { id, title, address, hasVoted, isDue } = entry;
+  const { address, hasVoted, isDue } = entry;
   return h("li", h("a.card.stack.tight", { href: address },
-    h("strong", quoted(title || say("poll.numbered", { poll: String(id) }))),
+    h("strong", quoted(titleOfEntry(entry) || say("poll.numbered", { poll: String(entry.id) }))),
     h("span.muted.small", stateOf(entry), hasVoted && ` · ${say("agenda.voted")}`),
     isDue && h("span.button.primary", say("agenda.vote")),
   ));
@@ -70,7 +74,8 @@ function figuresOf({ kind, options, blank }) {
 }
 
 /** @type {(result: Result, id?: string) => HTMLElement} */
-export function resultCard(result, id = "result") {
+export function resultCard(counted, id = "result") {
+  const result = shownResult(counted);
   return h("section.card.stack.tight", { id },
     h("h2", say("result"), result.title && [" · ", quoted(result.title)]),
     result.quorum_met === false && notice("warn", say("result.noQuorum")),

@@ -11,6 +11,7 @@ import { banner, live, show, tell } from "./frame.js";
 import { resultCard } from "./meeting.js";
 import { isFinal, wordsFor } from "./refusals.js";
 import { addressOf } from "./storage.js";
+import { shown } from "./texts.js";
 import { warningOf } from "./warning.js";
 
 export { askForCode } from "./changing.js";
@@ -20,7 +21,7 @@ export { tell } from "./frame.js";
 const settleMs = 500;
 
 export const eyebrow = (text) => h("p.eyebrow", text);
-export const titleOf = (poll) => quoted(poll.title || say("poll.numbered", { poll: String(poll.id ?? "") }));
+export const titleOf = (poll) => quoted(shown(poll).title || say("poll.numbered", { poll: String(poll.id ?? "") }));
 export const pollLink = (id, key) => h("a.button", { href: `/results/${id}` }, say(key));
 export const dock = (status, ...contents) => h("div.dock", h("p", status), contents);
 export const whyFailed = ({ failure, maySetAside, shutOutSigns }) => say(failure === "Cancelled" && maySetAside ? "failed.setAside" : canSay(`failed.${failure}`) ? `failed.${failure}` : "failed.network") + (shutOutSigns ? ` ${warningOf(shutOutSigns)}.` : "");
@@ -37,7 +38,10 @@ export function fingerprint(hex, explanation, contest = "") {
   return h("section.fingerprint.stack.tight", h("h2", say("fingerprint"), contest && [" · ", quoted(contest)]), digits(hex), h("p.muted.small", explanation));
 }
 
-export function organiserOf({ organiser, contact } = {}) {
+export const logoOf = (texts) => texts.logo && h("img.logo", { src: texts.logo, alt: true });
+
+export function organiserOf(poll) {
+  const { organiser, contact } = poll ? shown(poll) : {};
   const href = /^https:\/\/\S+$/.test(contact) ? contact : /^[^\s@?&]+@[^\s@?&]+$/.test(contact) && `mailto:${contact}`;
   return [
     organiser && [say("poll.organiser"), quoted(organiser)],
@@ -77,7 +81,7 @@ const isRanked = (poll) => poll.questions.some(({ kind }) => kind === "stv");
 export function standingIn(poll, voter) {
   const weight = poll.weightOf(voter);
   return [
-    poll.groups.length > 0 && [say("poll.group"), poll.groupsOf(voter).map((group, i) => [i > 0 && " · ", quoted(group)])],
+    poll.groups.length > 0 && [say("poll.group"), shown(poll).groupsOf(voter).map((group, i) => [i > 0 && " · ", quoted(group)])],
     weight !== 1 && [say("poll.weight"), say("poll.weight.value", { weight })],
   ];
 }
@@ -109,16 +113,17 @@ export function reviewButton(onSubmit) {
 export function questions(poll, voter, draft, { onSubmit, keep, goOn, ...handlers }) {
   show("questions", () => {
     const { button, submit } = reviewButton(onSubmit);
+    const texts = shown(poll);
     return [
-      { above: eyebrow(say("questions.step")), heading: titleOf(poll) },
-      poll.description && h("p.description", { dir: "auto" }, poll.description),
+      { above: [logoOf(texts), eyebrow(say("questions.step"))], heading: titleOf(poll) },
+      texts.description && h("p.description", { dir: "auto" }, texts.description),
       keep ? changingNotice(keep) : unseenOffer({ goOn }),
       live(({ poll: latest = poll }) => [
         facts(...organiserOf(poll), latest.closesMs > 0 && [say("poll.closes"), sayDate(latest.closesMs)], ...standingIn(poll, voter)),
         timing(latest),
       ]),
       cautionsOf(poll, voter),
-      ballotForm(poll.questions, draft, { ...handlers, onSubmit: submit }, dock(notCast(poll, keep), button)),
+      ballotForm(texts.questions, draft, { ...handlers, details: texts.details, onSubmit: submit }, dock(notCast(poll, keep), button)),
       secrecyOf(poll),
     ];
   });
@@ -140,7 +145,7 @@ export function review(poll, answers, ballot, { cast, change, challenge, doubt, 
       { above: eyebrow(say("review.step")), heading: say("review"), lead: say(changesLeft > 0 ? "review.changeable" : "review.text", { changesLeft }) },
       doubtNotice(doubt),
       live(({ poll: latest = poll }) => (doubt === "first" && latest.closesMs <= now() ? notice("warn", say("refused.TooLate")) : timing(latest))),
-      h("div.card.stack", h("h2", titleOf(poll)), answerList(poll.questions, answers)),
+      h("div.card.stack", h("h2", titleOf(poll)), answerList(shown(poll).questions, answers)),
       dock(notCast(poll, changesLeft < poll.changes), banner(true), button),
       h("button.wide", { id: "change", onclick: change }, say("review.change")),
       doubt === "overtaken" && h("button.wide", { id: "keep", onclick: keep }, say("change.keep")),
@@ -162,7 +167,7 @@ export function challenged(poll, answers, ballot, file, again) {
       h("code.command", `quorumglass ballot check ${name}`),
       h("button.wide", { id: "save", onclick: () => download(name, "application/json", file) }, say("challenged.save")),
     ),
-    h("div.card.stack", h("h2", say("challenged.expect")), answerList(poll.questions, answers), fingerprint(ballot.fingerprint, say("challenged.compare"))),
+    h("div.card.stack", h("h2", say("challenged.expect")), answerList(shown(poll).questions, answers), fingerprint(ballot.fingerprint, say("challenged.compare"))),
     dock(say("notCast"), h("button.primary", { id: "again", onclick: again }, say("challenged.again"))),
   ]);
 }

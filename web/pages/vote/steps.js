@@ -5,9 +5,10 @@ import { h } from "../common/dom.js";
 import { answersOf } from "../form/form.js";
 import { now } from "./clock.js";
 import { stateAt } from "./storage.js";
+import { fetchTexts, shown } from "./texts.js";
 import { lastMinuteMs } from "./visit.js";
 
-/** @import { Answer, Ballot, Detail } from "../../module/quorumglass.js" */
+/** @import { Answer, Ballot } from "../../module/quorumglass.js" */
 /** @import { Parts, Visit } from "./visit.js" */
 
 export class Steps {
@@ -16,8 +17,6 @@ export class Steps {
   #hasBegun = false;
   /** Counted so that a ballot which took long is not shown after later answers. */
   #showings = 0;
-  /** @type {Promise<Detail[]> | undefined} */
-  #details;
   /** @type {((value?: unknown) => void) | undefined} */
   #onFirstAnswer;
   /** @type {{madeOf: unknown[], ballot: Promise<Ballot>} | undefined} A ballot that was begun before its review, and has not been shown. */
@@ -119,15 +118,7 @@ export class Steps {
     };
     const keep = (this.#parts.ending.hasReceipt || visit.sheet.unseen) && this.#parts.amending.keep;
     const goOn = visit.mayHaveVoted && visit.poll.changes > 0 && this.#parts.amending.goOn;
-    visit.screens?.questions(visit.poll, visit.voter, visit.sheet.draft, { onChange, onSubmit, keep, goOn, fetchDetails: visit.poll.hasDetails && (() => this.#fetchDetails()) });
-  }
-
-  #fetchDetails() {
-    const trying = new AbortController();
-    this.#details ??= this.#visit.network.details(this.#visit.poll.id, { signal: trying.signal, onRetry: (why) => trying.abort(why) }).catch((/** @type {unknown} */ error) => {
-      this.#details = undefined;
-      throw error;
-    });
-    return this.#details;
+    const fetchDetails = visit.poll.hasDetails && (() => fetchTexts(visit.network, visit.poll.id).then(() => shown(visit.poll).details));
+    visit.screens?.questions(visit.poll, visit.voter, visit.sheet.draft, { onChange, onSubmit, keep, goOn, fetchDetails });
   }
 }

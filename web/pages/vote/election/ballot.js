@@ -5,7 +5,9 @@ import { say, sayDate } from "../../common/say.js";
 import { answerList, fieldsOf, formOf } from "../../form/form.js";
 import { changingNotice, unseenOffer } from "../changing.js";
 import { banner, live, show } from "../frame.js";
-import { castButton, cautionsOf, dock, doubtNotice, eyebrow, fingerprint, folded, organiserOf, reviewButton, secrecyOf, standingIn, timing } from "../screens.js";
+import { castButton, cautionsOf, dock, doubtNotice, eyebrow, fingerprint, folded, logoOf, organiserOf, reviewButton, secrecyOf, standingIn, timing } from "../screens.js";
+import { shown } from "../texts.js";
+import { headOf } from "./desk.js";
 import { theOthers } from "./fates.js";
 
 /** @import { Desk } from "./desk.js" */
@@ -41,7 +43,7 @@ const statusOf = ({ all }, isChange) => say(isChange ? "change.notCast" : all.so
  * @param {{onTouch(desk: Desk): void, onSubmit(): Promise<void>, keep(): void}} handlers
  */
 export function questions(ballot, { onTouch, onSubmit, keep }) {
-  const { election, desks } = ballot;
+  const { desks } = ballot;
   const views = desks.map(({ view }) => view);
   const [{ voter }] = views;
   const isChange = views.some((view) => view.keep);
@@ -49,25 +51,26 @@ export function questions(ballot, { onTouch, onSubmit, keep }) {
   const aboutOf = () => divide(desks, ({ poll }) => [...organiserOf(poll), [say("poll.closes"), sayDate(poll.closesMs)], ...standingIn(poll, voter)]);
   show("questions", () => {
     const { button, submit } = reviewButton(onSubmit);
+    const [election, texts] = [headOf(ballot), views.map(({ poll }) => shown(poll))];
     const cautions = divide(desks, ({ poll }) => cautionsOf(poll, voter));
     const fields = desks.map((desk, i) => {
-      const { poll, draft, onChange, fetchDetails } = views[i];
+      const { draft, onChange, fetchDetails } = views[i];
       const touched = () => {
         onChange();
         onTouch(desk);
       };
-      return fieldsOf(poll.questions, draft, { onChange: touched, fetchDetails, prefix: `c${desk.contest.place}-`, title: desk.title });
+      return fieldsOf(texts[i].questions, draft, { onChange: touched, fetchDetails, details: texts[i].details, prefix: `c${desk.contest.place}-`, title: desk.title });
     });
     const sections = desks.map((desk, i) => h("section.stack",
       headingOf(ballot, desk),
-      desk.poll.description && h("p.description", { dir: "auto" }, desk.poll.description),
+      texts[i].description && h("p.description", { dir: "auto" }, texts[i].description),
       live(() => [aboutOf().own[i].length > 0 && facts(...aboutOf().own[i]), timesOf(desks).own[i]]),
       cautions.own[i],
       fields[i].map((/** @type {{element: HTMLElement}} */ { element }) => element),
       views[i].keep && desks.length > 1 && h("button.wide", { id: `c${desk.contest.place}-keep`, type: "button", onclick: views[i].keep }, say("election.keep")),
     ));
     return [
-      { above: eyebrow(say("questions.step")), heading: quoted(election.title) },
+      { above: [logoOf(election), eyebrow(say("questions.step"))], heading: quoted(election.title) },
       election.description && h("p.description", { dir: "auto" }, election.description),
       isChange ? changingNotice(keep) : unseenOffer({ goOn: ways.length > 0 ? () => ways.forEach((goOn) => goOn()) : undefined }),
       live(() => [facts(...aboutOf().shared), timesOf(desks).shared, theOthers(ballot)]),
@@ -83,18 +86,18 @@ export function questions(ballot, { onTouch, onSubmit, keep }) {
  * @param {{cast(): void, keep(): void}} handlers
  */
 export function review(ballot, { cast, keep }) {
-  const { election, desks } = ballot;
+  const { desks } = ballot;
   const views = desks.map(({ view }) => view);
   const changesLeft = Math.min(...views.map((view) => view.changesLeft));
   const made = desks.map((desk, i) => ({ desk, view: views[i] })).filter(({ view }) => view.ballot);
   show("review", () => [
-    { above: eyebrow([quoted(election.title), " · ", say("review.step")]), heading: say("review"), lead: say(changesLeft > 0 ? "review.changeable" : "review.text", { changesLeft }) },
+    { above: eyebrow([quoted(headOf(ballot).title), " · ", say("review.step")]), heading: say("review"), lead: say(changesLeft > 0 ? "review.changeable" : "review.text", { changesLeft }) },
     live(() => [timesOf(desks).shared, theOthers(ballot)]),
     desks.map((desk, i) => h("section.card.stack",
       h("h2", quoted(desk.title)),
       doubtNotice(views[i].doubt),
       live(() => timesOf(desks).own[i]),
-      answerList(views[i].poll.questions, views[i].answers, desk.title),
+      answerList(shown(views[i].poll).questions, views[i].answers, desk.title),
     )),
     dock(statusOf(ballot, views.some((view) => view.changesLeft < view.poll.changes)), banner(true), castButton(cast)),
     h("button.wide", { id: "change", onclick: views[0].change }, say("review.change")),

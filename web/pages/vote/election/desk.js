@@ -1,9 +1,21 @@
 // Stands in for the page's screens at one contest's booth. It notes what the booth would show, for the one screen of the whole ballot.
 
+import { shown } from "../texts.js";
+
 /** @import { Poll, Result } from "../../../module/quorumglass.js" */
 /** @import { Booth } from "../booth.js" */
 
 /** @typedef {{name: string, [part: string]: any}} View has the name of one of screens.js's functions, and what that was given. */
+
+/**
+ * The election's texts in the voter's language, from the first of its contests that has them.
+ * @type {(ballot: import("./ballot.js").Ballot) => {title: string, description: string, logo?: string}}
+ */
+export function headOf({ election, all }) {
+  const polls = all.flatMap(({ poll }) => (poll ? shown(poll) : []));
+  const textOf = (/** @type {"title" | "description"} */ which) => polls.map((poll) => poll.election?.[which]).find((text) => text && text !== election[which]) ?? election[which];
+  return { title: textOf("title"), description: textOf("description"), logo: polls.find(({ logo }) => logo)?.logo };
+}
 
 export class Desk {
   /** @type {View} It is "missing" while the contest has no poll, and "opening" until its booth has shown anything. */
@@ -54,6 +66,6 @@ export class Desk {
   }
 
   get title() {
-    return this.contest.title;
+    return this.poll ? shown(this.poll).title : this.contest.title;
   }
 }

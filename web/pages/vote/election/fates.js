@@ -8,6 +8,7 @@ import { resultCard } from "../meeting.js";
 import { isFinal } from "../refusals.js";
 import { eyebrow, fingerprint, folded, isGood, organiserOf, reloadIfReachable, saveReceipt, whyFailed, wordsOfReceipt, wordsOfRefusal } from "../screens.js";
 import { addressOf } from "../storage.js";
+import { headOf } from "./desk.js";
 
 /** @import { Ballot } from "./ballot.js" */
 /** @import { Desk } from "./desk.js" */
@@ -51,11 +52,12 @@ export function theOthers({ all, desks }) {
 }
 
 /** @param {Ballot} ballot */
-export function sending({ election, all, desks }) {
+export function sending(ballot) {
+  const { all, desks } = ballot;
   const state = desks.some(({ view }) => view.state === "retrying") ? "retrying" : "sending";
   const isUnsaved = () => all.some(({ view }) => (view.name === "sending" && !view.isSaved) || view.sendAgain);
   show(state, () => [
-    { above: eyebrow(quoted(election.title)), heading: say(state), lead: say(`${state}.text`) },
+    { above: eyebrow(quoted(headOf(ballot).title)), heading: say(state), lead: say(`${state}.text`) },
     live(() => [h("div.stack.tight", all.map((desk) => lineOf(desk))), h("p", say(isUnsaved() ? "sending.unsaved" : "sending.saved"))]),
     desks.some(({ view }) => view.isEarlier) && h("p.muted.small", say("sending.earlier")),
   ]);
@@ -107,7 +109,8 @@ function receiptOf({ title, contest, view: { poll, receipt } }) {
 }
 
 /** @type {(ballot: Ballot, change: (desks: Desk[]) => Promise<void>) => void} */
-export function confirmation({ election, all }, change) {
+export function confirmation(ballot, change) {
+  const { all } = ballot;
   const kept = all.filter(({ view }) => view.receipt);
   const doubtful = all.map(({ view }) => view).filter(({ error }) => error && !isFinal(error));
   // A reload would lose a ballot that could not be saved.
@@ -117,7 +120,7 @@ export function confirmation({ election, all }, change) {
     const { tone, heading, lead, isAlike } = summaryOf(all);
     const { poll } = all.find((desk) => desk.poll) ?? {};
     return [
-      { above: [tone === "good" && h("div.seal"), eyebrow(quoted(election.title))], heading, lead },
+      { above: [tone === "good" && h("div.seal"), eyebrow(quoted(headOf(ballot).title))], heading, lead },
       h("div.stack.tight", all.map((desk) => lineOf(desk, isAlike))),
       doubtful.length > 0 && [
         h("button.primary", { id: "try-again", onclick: tryAgain }, say("tryAgain")),
