@@ -13,6 +13,7 @@ import (
 	"github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
 func TestAnElectionOfSeveralContests(t *testing.T) {
@@ -25,6 +26,7 @@ func TestAnElectionOfSeveralContests(t *testing.T) {
 	}
 	running := devnettest.Start(t, devnet.Config{Gateways: 2, Stakes: devnet.EqualStakes(3)})
 	ctx, key := t.Context(), running.Treasury
+	want("", running.AwaitEdition(ctx, genesis.FifthEdition))
 	network, err := client.Connect(running.GenesisPath, running.GatewayURLs()...)
 	want("", err)
 	list := slices.Repeat([]client.Voter{{Group: "North"}, {Group: "South"}}, 4)

@@ -31,6 +31,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
 // A Shell is an organiser's terminal, in a folder that has members.csv.
@@ -278,6 +279,9 @@ const Closes = "1m"
 // NetworkEnv starts a network, and returns the settings with which commands reach it.
 func NetworkEnv(t testing.TB, binary string, operators int) (*devnet.Network, []string) {
 	network := devnettest.Start(t, devnet.Config{Binary: binary, Gateways: 2, Stakes: devnet.EqualStakes(operators)})
+	if err := network.AwaitEdition(t.Context(), genesis.FifthEdition); err != nil {
+		t.Fatal(err)
+	}
 	return network, EnvOf(network, binary)
 }
 

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/boxclient"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
@@ -31,6 +32,24 @@ func (n *Network) AwaitLedger(ctx context.Context, operators int) error {
 		}
 		if present := int(status.Operators - status.OperatorsAway); present < operators {
 			return fmt.Errorf("%d of %d operators are present", present, operators)
+		}
+		return nil
+	})
+}
+
+// AwaitEdition returns once every operator has said that it runs some edition. Until its first heartbeat, it is drawn for no contest.
+func (n *Network) AwaitEdition(ctx context.Context, edition uint32) error {
+	ledger := ledgerclient.New(n.Genesis, ledgerclient.Options{})
+	defer ledger.Close()
+	return n.await(ctx, func(ctx context.Context) error {
+		for _, node := range n.Operators {
+			answer, err := ledger.GetOperator(ctx, &api.GetOperatorRequest{Identity: node.Identity})
+			if err != nil {
+				return err
+			}
+			if answer.GetOperator().GetEdition() < edition {
+				return fmt.Errorf("%s has not said that it runs edition %d", node.Name, edition)
+			}
 		}
 		return nil
 	})
