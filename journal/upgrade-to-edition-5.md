@@ -28,6 +28,7 @@ Then the leader was killed, a replica was restored from a copy, and a keeper was
 | Stragglers, shuffled, two shards apart | 94 of 94 | 7,053 of 7,053 | Passed |
 | All upgraded, runbook's order, boxes inside | 25 of 25 | 1,560 of 1,560 | Passed |
 | All upgraded, replicas first, one shard apart | 47 of 47 | 3,305 of 3,306, with none lost | **Failed:** it ended 17 s after the last close. Two more networks shared its cores, and replicas took up to 12 s to open |
+| The same, unchanged, with no other network of mine | 47 of 47 | 3,306 of 3,306 | Passed, with 23 s to spare |
 
 With stragglers, from one to eight results warned, as the runbook says of a gateway's restart. Around a handover, operators of both versions log for a moment that they refused a proof of an era that they do not know.
 
@@ -36,7 +37,7 @@ With stragglers, from one to eight results warned, as the runbook says of a gate
 `TestTheToolsOfVersion31WorkAcrossAnUpgrade` has 3.1's commands make a plain, a locked, a wide and a changeable poll, and one on a standing roll, at each of five stages: ended, open, one dealing short, one share short, and requested after the edition.
 Three of seven operators stay on 3.1, and a poll takes six. Each poll is then read, exported and audited by 3.1's commands and second verifier, through a gateway of each version.
 
-The first run passed, with boxes inside and apart, but its ranked poll had three voters and was not wide. The test now asserts that it is.
+The first run passed, with boxes inside and apart, but its ranked poll had three voters and was not wide. The test now asserts that it is, and passed again in both layouts.
 
 Version 3.1 cannot request a poll of version 2. Those are left to the recordings, which go from 2.0, 2.1, 3.0 and 3.1 to edition 5 with their polls open, and passed.
 Four of their cases had failed as the edition was turned on, until boxes checked the shares of a poll that closed before edition 3.
@@ -65,7 +66,7 @@ CI's own upgrade trial, at the toy profile and from edition 5 to a sixth, was ru
 | Little, before the changes above | all | Passed |
 | Two builds and two networks, and perhaps a run of CI | 37 of 40 | **Failed,** with six violations. I kept no record of them, so the cause is not known. Most likely it was the crowding |
 | Those two networks | 40 of 40 | Passed |
-| On two cores: a copy of itself, the two networks and a run of CI | 21 and 8 of 40 | **Both failed.** Keys took 14 to 19 s at the median, so most polls closed with too few ballots, and 23 and 10 voters who were owed a receipt were lost |
+| On two cores: a copy of itself, the two networks and a run of CI | 21 and 8 of 40 | **Both failed.** Keys took 14 to 19 s at the median, so most polls closed with too few ballots, and 23 and 10 voters who were owed a receipt were lost, all with a warning |
 
 The last two were meant to repeat the failure, and were far more crowded. Version 3.1 was not tried so.
 
