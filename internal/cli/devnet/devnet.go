@@ -268,9 +268,9 @@ func (n *Network) Operator(identity []byte) *Node {
 // Start starts every node, and returns once the boxes and gateways answer and all the
 // operators are registered. After an error, call Stop.
 func (n *Network) Start(ctx context.Context) error {
-	first := n.Ledgers
+	first, isNew := n.Ledgers, true
 	if _, err := os.Stat(n.Ledgers[0].LogPath); err == nil { // a ledger that has run before waits for its witnesses
-		first = slices.Concat(n.Gateways, n.Ledgers)
+		first, isNew = slices.Concat(n.Gateways, n.Ledgers), false
 	}
 	if err := each(first, (*Node).Start); err != nil {
 		return err
@@ -283,6 +283,11 @@ func (n *Network) Start(ctx context.Context) error {
 	}
 	if err := n.AwaitLedger(ctx, len(n.Operators)); err != nil {
 		return err
+	}
+	if isNew && n.Genesis.Edition >= genesis.FifthEdition {
+		if err := n.AwaitEdition(ctx, n.Genesis.Edition); err != nil {
+			return err
+		}
 	}
 	if err := n.awaitBoxes(ctx); err != nil {
 		return err
