@@ -124,6 +124,23 @@ Letting a member say how long it will wait cut the carrier's sending of signs fr
 
 With 200 of 400 operators on version 3.1, and edition 5 beginning while the keys were being made, `small-rush` completed 60 polls of 60. That build did not wait the usual hour for those operators.
 
+## `rush` on a quiet machine
+
+Version 3.1 and 7ceb8330 took turns on 32 AMD EPYC cores, each built without cgo and played by its own lab. All six runs passed, with every poll complete, no warning and no owed voter lost.
+The host withheld 2% of the time in the first run of 3.1, and at most 1% in the others. The changes in [keys-under-overload](keys-under-overload.md) came later.
+
+| | 3.1 | Edition 5 |
+|---|--:|--:|
+| Worst tally, s | 1.86, 1.69, 2.09 | 1.48, 1.38, 1.23 |
+| Median tally, s | 1.74, 1.47, 1.98 | 1.07, 1.09, 1.06 |
+| All nodes' CPU, s | 553, 416, 421 | 447, 377, 399 |
+| Worst wait for a key, s | 11.7, 6.1, 6.0 | 7.2, 6.0, 6.7 |
+| Lost, none of them owed | 4, 0, 2 | 0, 1, 0 |
+
+By their medians that is 0.74 of the worst tally and 0.95 of the CPU, against targets of 0.5 and 0.7. A close cost 81 to 90 ms a poll, where the design wants under 50.
+Publishing has left the median tally, and the observer's check fell from 0.3 s to 0.1. The time from the total to the first logged share is still 0.65 to 0.72 s.
+The boxes are inside the replicas here, so those machines keep as much as before.
+
 ## What is left
 
 - A box copies each piece of a store once to send it.
