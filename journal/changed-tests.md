@@ -1026,3 +1026,9 @@ These follow from that mending, and have had no second reader:
 - Two stories of `TestStories` end sooner, and the test of the timer's waits wants 50 s, 50 s and then two minutes.
 - `TestThoseWhoStillWaitDoNotAllHurryAtOnce` looks at the fourth gateway, which is now the one that is tried at the voter's moment. Its limits are the same.
 - Two open bugs of the simulation play all their seeds with `-short` too.
+
+## Far keepers, with edition 5
+
+`TestBugFarKeepersHaveASoundGatewayNamed` showed its bug in 1 run of 8. Its voters asked once, as the poll was requested, and so mostly missed
+the time in which a gateway has heard of the key and has no copy. They now keep coming until one has opened the poll. Two networks (190 and 230 ms)
+with one poll each replace three with several. The assertion is the same, and the bug showed in 20 runs of 20. This has had no second reader.

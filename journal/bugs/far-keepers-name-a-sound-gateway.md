@@ -8,4 +8,4 @@
 
 **Not mended.** No fix was tried. A longer allowance would let a true stall of the keepers lose a voter with no warning, which is worse than a needless one. The gateway could learn how long a checkpoint usually takes, but must not learn that from a stall or a liar.
 
-**Test.** `TestBugFarKeepersHaveASoundGatewayNamed`, which is expected to fail. It did in 3 runs of 3, on 7 networks of 9. A first version gave every poll 8 s, and mostly failed for the wrong reason: the key came too late to vote.
+**Test.** `TestBugFarKeepersHaveASoundGatewayNamed`, which is expected to fail. It did in 20 runs of 20, on all 40 networks, each time for the warning alone. Voters keep coming while the key is made, so one finds each gateway with no copy. With one voter a gateway, edition 5 showed the bug in only 1 run of 8. A first version gave every poll 8 s, and mostly failed for the wrong reason: the key came too late to vote.
