@@ -986,8 +986,6 @@ It failed reliably only because a box also fetched the ciphertexts of polls that
 
 ## The trials in edition 5
 
-None of these changes has had a second reader.
-
 - The dishonest replica's act `key` asked honest replicas to attest dealings and shares. It now asks honest boxes to sign for them, and commits `Work`, so a forgery is refused as `BadCertificate` and not as `BadSignature`.
   Each forgery is still made. New are the same with overheard words, under the true statement, and attested by k. Its control takes Q boxes in place of k replicas. The attested path of edition 4 is now left to the ledger's own tests.
 - A liar's mask shows its lies a member's calls to the box inside it, as it did those to the replica. No assertion changed, and each control still gets through.
@@ -997,10 +995,20 @@ None of these changes has had a second reader.
 - `lostballots.txtar` holds the quick checks to their words before the boxes are wiped, and not after, since in edition 5 the proofs go too. Afterwards `results` and a quick audit must end by themselves, with code 4, and the first must name the boxes.
 - `TestAPollOfVersion3FromCreateToResults` and the browser's `TestEdition3/Result` require the warning of one gateway that was out, where they required its URL. That must now be in the JSON, the audit and the explorer's seal. The module's test expects a roll in a pass from edition 4 on.
 
+**Second reading,** of the diffs alone, as are all those below.
+
+- The act `key` is stricter for edition 5: it also wants each honest box's exact verdict. It is **weaker for edition 4,** which runs in every rolling upgrade, and whose attested dealings no lying replica now attacks.
+- The mask, the dishonest members and the flood only add. `junk` and the module's test still want one exact answer.
+- The upgrade's defaults are the same. Not listed above: 76caa422 gave an upgrade with boxes apart 65 s more for each shard in which to end. That **loosens** a case that was new that day, and none that 3.1 had.
+- `lostballots.txtar` is **weaker, because the product is.** It showed that a result can be read with every ballot lost, and now shows that it cannot. Its other assertions all stand, and the new ones are exact.
+- The two tests of the warning are **weaker in one point:** the text, CSV, HTML and result page need no longer name the gateway. They hold the sentence, which they did not.
 
 ## A poll's details on the page
 
 - `TestElections` asserted that the page fetches no details until descriptions are asked for. It now must, since only they say whether there are translations, conditions or pictures ([why](one-ballot-of-contests.md#details-before-they-are-asked-for)). The test withholds them instead, and asserts that the form is shown and searched without them.
+
+**Second reading. Weaker.** The old test was not wrong: it guarded a saving that the product has given up. Every voter now fetches up to 1 MiB, and no assertion took its place.
+The new one is sound, but about something else. It does not hold the form's wait to its second.
 
 ## The twelfth outside check
 
@@ -1009,11 +1017,20 @@ None of these changes has had a second reader.
 - It called any `NetworkFull` a violation, and `boxdisks` failed by that, with all four disks full. Edition 5 refuses so by design. It now accepts that only if no shard had Q working boxes between 2 s before the request and its answer.
   In return a poll that is sold into a shard that has been dead for 8 s is a violation. Three more lies are planted.
 
-None of these has had a second reader.
+**Second reading.**
+
+- The sum's test is stricter. The refusal comes before the true sum is asked for again, so no cache can pass it.
+- The key window is **weaker, as promise 4 now is,** and is judged as the decryption window was. A fault on any one box excuses `LedgerUnavailable`. If edition 5 begins during a window, all of that window needs the boxes, though the rules count them only from then.
+- `NetworkFull` is **weaker, and wider than the rule.** The rule is intended, so the old check was wrong. But one instant is enough, and a box counts as not working if it is merely in doubt: on a flaky link, or starved, unless the run is `-strict`.
+  So a false refusal can pass under `flaky-shard`. The check in return sees only dead or paused boxes, and not the full disks that prompted the change. Before edition 5, and with Q sure boxes, it is as strict.
+- Not listed above: f85fc58e strikes carriers sooner, which is harder on the product.
+
+## Two small changes
+
 - `TestAPieceWaitsOnlyIfAnotherHasJustLeft` is now `TestAPollsLastPiece…`. Its polls lack only one dealing, since an earlier one now waits for the last. Its assertions are the same, and `company_test.go` bounds the new wait.
 - `TestTheTwoKindsOfWarning` requires "Up to" before a count that two gateways made.
 
-
+**Second reading.** The first has the same exact times, for a poll's last dealing only. An earlier one may now wait 500 ms. The second is as strict.
 
 ## A second reading of the checker, and of the voter's rule
 
@@ -1021,14 +1038,19 @@ None of these has had a second reader.
 - **`TestOneHonestGatewayIsEnough` was weaker, and is restored** to 120 s in every case. [The rule](review-of-crowds.md#catching-up) was mended instead.
 - `TestGatewaysWorkOffAStall` has a kinder model at a higher load, so it is neither stricter nor weaker. The case of 50% holds the old model, and is stricter than the old one of 35%. I did not check the other entries on the voter's rule and the pace line by line.
 
-These follow from that mending, and have had no second reader:
+These follow from that mending:
 
 - Two stories of `TestStories` end sooner, and the test of the timer's waits wants 50 s, 50 s and then two minutes.
 - `TestThoseWhoStillWaitDoNotAllHurryAtOnce` looks at the fourth gateway, which is now the one that is tried at the voter's moment. Its limits are the same.
 - Two open bugs of the simulation play all their seeds with `-short` too.
 
+**Second reading.** `TestOneHonestGatewayIsEnough` has its 120 s again in every case. The stories and the timer's waits are still exact, and all sooner; two stories and a table of 3.1's reach are new.
+The test of hurrying is as strict about the gateway that the hurry now reaches. The seeds only add. The table has one conduct in each row, so it does not meet the [5 mixes in 400](review-of-crowds.md#catching-up) that fall a gateway short of 3.1.
+
 ## Far keepers, with edition 5
 
 `TestBugFarKeepersHaveASoundGatewayNamed` showed its bug in 1 run of 8. Its voters asked once, as the poll was requested, and so mostly missed
 the time in which a gateway has heard of the key and has no copy. They now keep coming until one has opened the poll. Two networks (190 and 230 ms)
-with one poll each replace three with several. The assertion is the same, and the bug showed in 20 runs of 20. This has had no second reader.
+with one poll each replace three with several. The assertion is the same, and the bug showed in 20 runs of 20.
+
+**Second reading.** It asserts what it did, and a run that shows nothing passes, which fails CI.

@@ -54,9 +54,35 @@ Three pairs, with the cores swapped in the second. A run of CI shared those core
 | CPU of all nodes, ms for each poll requested | 549, 548, 545 | 613, 624, 620 |
 | Worst tally, s | 14.7, 13.3, 17.9 | 19.9, 18.4, 19.6 |
 
-In the third, two polls were drawn 9 s before their close, took no dealing, and ended as `KeyGenTimeout` with all ten members named, though those were running. None did so in 3.1. The logs were not kept, and the cause is not known.
+In the third, two polls were drawn 9 s before their close, took no dealing, and ended as `KeyGenTimeout` with all ten members named, though those were running. None did so in 3.1. The logs were not kept. The cause is [inferred below](#why-live-members-were-named-inferred).
 With the cores to itself, and not in a pair, edition 5 completed 300 at 640 ms and 14.5 s, and 3.1 completed 300 at 572 ms and 9.2 s.
 **So here a poll still costs about an eighth more than in 3.1, and its tally is slower.** In that close one box checked 1,867 shares where its part was 1,350, since members send copies after 2 s. That is not mended.
+
+## Why live members were named (inferred)
+
+This is from that run's history and the code. Nothing was run, and it is not mended.
+
+**No dealing came** because of the queue. The pacer draws a job halfway from its request to its close at the latest, so twelve went out in 1.2 s, when keys already took 5 to 9 s. Five of their neighbours took no dealing either.
+
+**The naming hung on a millisecond.** `drawnTooLate` excuses members only if the job waited for longer than they then had. At halfway those two are equal. That test alone sorts all twelve polls that missed their key:
+
+| Job | Waited, s | Had, s | Failed as |
+|---|--:|--:|---|
+| 292 | 9.306 | 9.307 | `KeyGenTimeout` |
+| 296 | 9.198 | 9.198 | `KeyGenTimeout` |
+| 298 | 8.823 | 8.822 | `LedgerUnavailable` |
+| 293 | 9.288 | 9.281 | `LedgerUnavailable` |
+| Eight others | more | less | `LedgerUnavailable` |
+
+**The boxes' word could not excuse them.** Where the close cuts the key window short, `window` runs from the request, and `timeOut` wants over half of that lost. But `unworked` counts only from the draw.
+So after a draw at halfway or later, the shard's lost time alone is never enough, whatever the boxes say. No [false show of service](bugs/lying-box-shows-false-service.md) is needed. The tie is old, and this gap is edition 5's.
+
+**It should follow that a dead shard has live members named,** against promise 4, with no tie at all. Take a key window of 45 s, a request 60 s before the close, and a draw 30 s before it. `drawnTooLate` is false, since 30 s is over half of 45.
+
+**A test** needs only the rules' harness, as in `TestNobodyIsNamedForAShardThatHasNeverCarriedWork`. Set `shardsAreSilent`, and have a gateway's beat show the draw as read. Draw at halfway, a millisecond to either side, and as in the case above. Each must end as `LedgerUnavailable`.
+The control is a shard that serves throughout, whose silent members must be named in the last case.
+
+**A mend,** for edition 5 only: also excuse members if over half of the time since the draw was lost. The history does not show whether these boxes said that they were behind, so also draw clear of the tie, or let the rule allow for it.
 
 ## Where a close goes
 
