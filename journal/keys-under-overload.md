@@ -60,7 +60,7 @@ With the cores to itself, and not in a pair, edition 5 completed 300 at 640 ms a
 
 ## Why live members were named (inferred)
 
-This is from that run's history and the code. Nothing was run, and it is not mended.
+This is from that run's history and the code. The gap in the rules was then reproduced and mended: `TestNobodyIsNamedForADeadShardAfterALateDraw`. The tie remains, and the run was not repeated.
 
 **No dealing came** because of the queue. The pacer draws a job halfway from its request to its close at the latest, so twelve went out in 1.2 s, when keys already took 5 to 9 s. Five of their neighbours took no dealing either.
 

@@ -30,7 +30,7 @@ func (s *State) fireDeadlines() {
 func (s *State) timeOut(j *openJob, failure api.Failure, absent []uint32) {
 	from, until := j.window()
 	switch call := s.reachOfCall(j, absent); {
-	case 2*s.lostOf(j) > until-from || s.drawnTooLate(j) || call == callUnread:
+	case 2*s.lostOf(j) > until-from || s.drawnTooLate(j) || s.lackedShardSinceDraw(j) || call == callUnread:
 		failure, absent = api.Failure_FAILURE_LEDGER_UNAVAILABLE, nil
 	case call == callUnknown:
 		j.lostMs = until - from // none of it counts toward a miss

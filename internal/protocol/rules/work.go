@@ -165,6 +165,15 @@ func (j *openJob) calledMs() (ms int64, awaits bool) {
 	return 0, false
 }
 
+// lackedShardSinceDraw is for a key window that the close cuts short. That is measured from the request, but a shard can lose only the time since the draw.
+func (s *State) lackedShardSinceDraw(j *openJob) bool {
+	if !j.squeezed() {
+		return false
+	}
+	from, until := j.record.Drawn.TimeMs, j.record.DeadlineMs
+	return 2*s.unworked(j).Inside(from, until) > until-from
+}
+
 // unworked returns the time in which a job awaited its members, and its shard is not shown to have served.
 // Before edition 5, members did without it.
 func (s *State) unworked(j *openJob) (idle spans.Set) {

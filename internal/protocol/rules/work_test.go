@@ -202,3 +202,20 @@ func TestNobodyIsNamedForAShardThatHasNeverCarriedWork(t *testing.T) {
 		}
 	}
 }
+
+func TestNobodyIsNamedForADeadShardAfterALateDraw(t *testing.T) {
+	for serves, want := range map[bool]api.Failure{false: api.Failure_FAILURE_LEDGER_UNAVAILABLE, true: api.Failure_FAILURE_KEYGEN_TIMEOUT} {
+		w := worldOfEdition(t, rules.FifthEdition)
+		w.shardsAreSilent = !serves
+		// The close cuts the key window short, and the draw comes halfway to it.
+		spec := w.specV3()
+		spec.ClosesMs = w.now.Add(16 * time.Second).UnixMilli()
+		id := w.must(w.request("alice", spec)).Job
+		w.pass(8 * time.Second)
+		w.must(draw(id))
+		w.pass(9 * time.Second)
+		if got := w.disk.job(id).GetFinal().GetFailure(); got != want {
+			t.Errorf("with a shard that serves (%v), the poll failed as %s", serves, got.Name())
+		}
+	}
+}
