@@ -105,7 +105,7 @@ func (m *membership) awaitSecrets(ctx context.Context) error {
 
 func (n *node) mendKeys() {
 	paths, err := n.keys.Mend()
-	if len(paths) > 0 {
+	if paths = append(paths, n.keys.TakeRewritten()...); len(paths) > 0 {
 		n.log.Warn("secrets went from the keys folder or were damaged, and were written again; see that it still has "+IdentityFile, "files", paths)
 	}
 	if err != nil {

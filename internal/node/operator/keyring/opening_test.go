@@ -126,3 +126,16 @@ func TestAKeyKeepsItsFormAcrossARestart(t *testing.T) {
 		}
 	}
 }
+
+func TestALossThatSecureMendsIsStillReported(t *testing.T) {
+	ring := open(t.TempDir())
+	key := must(ring.Generate(bfv.V3, 1, time.Now()))
+	seat := seatOf(key, 9)
+	if check(t, ring.Secure(seat)); ring.TakeRewritten() != nil {
+		t.Error("a sound file was reported")
+	}
+	check(t, errors.Join(os.RemoveAll(ring.dir), ring.Secure(seat)))
+	if first, second := ring.TakeRewritten(), ring.TakeRewritten(); len(first) != 1 || first[0] != key.path || second != nil {
+		t.Errorf("it reported %v, and then %v", first, second)
+	}
+}
