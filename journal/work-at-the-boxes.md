@@ -141,6 +141,19 @@ By their medians that is 0.74 of the worst tally and 0.95 of the CPU, against ta
 Publishing has left the median tally, and the observer's check fell from 0.3 s to 0.1. The time from the total to the first logged share is still 0.65 to 0.72 s.
 The boxes are inside the replicas here, so those machines keep as much as before.
 
+## `noon` on a quiet machine
+
+The same way, 3.1 against aa706d10. **Two of the three new runs did not start:** the lab asked about 2,000 operators in turn, and began again at each try of 2 s. That is mended, but the runs were not repeated, so the gain rests on one.
+The four that ran passed, with 3,000 polls complete and 542 warnings each. The host withheld 8% of the time in the first of 3.1.
+
+| | 3.1 | Edition 5 |
+|---|--:|--:|
+| Worst tally, s | 24.9, 15.4, 15.9 | 12.7 |
+| Median wait from the seal to the total, s | 11.9, 6.6, 7.3 | 5.6 |
+| All nodes' CPU, s | 3,855, 2,709, 2,890 | 2,747 |
+
+The target is 5 s. A close cost 105 ms a poll, and most of a tally is the wait for its total.
+
 ## What is left
 
 - A box copies each piece of a store once to send it.

@@ -41,8 +41,10 @@ func (n *Network) AwaitLedger(ctx context.Context, operators int) error {
 func (n *Network) AwaitEdition(ctx context.Context, edition uint32) error {
 	ledger := ledgerclient.New(n.Genesis, ledgerclient.Options{})
 	defer ledger.Close()
+	left := n.Operators // one try is too short to ask about thousands, so the next goes on from where it stopped
 	return n.await(ctx, func(ctx context.Context) error {
-		for _, node := range n.Operators {
+		for ; len(left) > 0; left = left[1:] {
+			node := left[0]
 			answer, err := ledger.GetOperator(ctx, &api.GetOperatorRequest{Identity: node.Identity})
 			if err != nil {
 				return err
