@@ -1,7 +1,5 @@
 # An election of several contests, tried by a stranger
 
-**The two fixes below are not yet merged.** They are in [a patch](trial-of-an-election.patch), with their tests.
-
 The commands and the voter's page were built apart. This trial ran them together, from the guide, as a union's secretary and its members.
 It found no wrong result, lost vote or false confirmation. It found three faults, of which two are mended and one is not.
 

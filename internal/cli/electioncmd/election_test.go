@@ -202,3 +202,23 @@ func TestChangesOfTheRollKeepEachContestRight(t *testing.T) {
 	u.Run(fmt.Sprint("poll close ", made.Polls[1]))
 	u.Says(fmt.Sprint("results --wait ", made.Polls[1]), "5 of 5 voted")
 }
+
+func TestOneChangeCodeServesAllAMembersContests(t *testing.T) {
+	u := newUnion(t, 6, "North", "South")
+	u.Write("election.yaml", "changes: 1\n"+twoSeats)
+	polls, pass := u.ask(create).Polls, u.passes("links.csv")[0]
+	_, told, _ := strings.Cut(u.Run("vote "+pass+" Ada Chen"), "Your change code is ")
+	code, _, _ := strings.Cut(told, ".")
+	u.Refused(command.ExitUsage, "one contest at a time", fmt.Sprintf("vote %s --change %s Bram Dara", pass, code))
+	u.Says(fmt.Sprintf("vote %s --change %s --poll %d Bram", pass, code, polls[0]), "It is change 1")
+	u.Says(fmt.Sprintf("vote %s --change %s --poll %d Dara", pass, code, polls[1]), "It is change 1")
+}
+
+func TestTheQuoteNamesMembersWhoHaveNoConstituency(t *testing.T) {
+	u := newUnion(t, 14, "North", "South", "North", "South", "Nrth", "", "")
+	u.Write("election.yaml", twoSeats)
+	got := u.ask("election quote election.yaml").Warnings
+	if all := strings.Join(got, "\n"); len(got) != 2 || !strings.Contains(all, `"Nrth", which has 2 members`) || !strings.Contains(all, "which has 4 members") {
+		t.Errorf("it warns:\n%s", all)
+	}
+}

@@ -168,6 +168,9 @@ func (b *booth) encrypt(poll *voting.Poll, answers []voting.Answer) (*voting.Bal
 		return poll.Make(b.pass, answers)
 	}
 	code := ballot.NewChangeCode()
+	if b.contest != nil {
+		code = b.contest.code
+	}
 	made, err := poll.MakeChangeable(b.pass, code, answers)
 	if err != nil || b.challenge {
 		return made, err

@@ -16,6 +16,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/command"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client/election"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
@@ -27,6 +28,8 @@ import (
 type contestPart struct {
 	// confirm is set if the contest is a guess.
 	confirm func(context.Context) error
+	// code is that of a first ballot that can be changed. It is the same in all the run's contests.
+	code    voting.ChangeCode
 	receipt *receiptView
 }
 
@@ -61,8 +64,10 @@ func (b *booth) recallElection() error {
 // castIfElection is given why no one poll could be chosen.
 func (b *booth) castIfElection(ctx context.Context, unchosen error) error {
 	choice, isChoice := errors.AsType[*voting.ChoiceError](unchosen)
-	if unchosen != errElectionKnown && (!isChoice || b.isChanging() || !slices.ContainsFunc(choice.Open, election.MayBePart)) {
+	if unchosen != errElectionKnown && (!isChoice || !slices.ContainsFunc(choice.Open, election.MayBePart)) {
 		return unchosen
+	} else if b.isChanging() {
+		return command.WithHint(command.UsageError{Err: choice}, "nothing was cast; change one contest at a time, and name it with --poll")
 	}
 	sheet, err := b.findSheet(ctx, choice)
 	if sheet == nil && err == nil {
@@ -127,8 +132,9 @@ func (b *booth) trueSheet(ctx context.Context, choice *voting.ChoiceError, isLat
 
 // fillIn gives each booth its answers. It casts nothing unless all of them will do.
 func (b *booth) fillIn(ctx context.Context, sheet *voting.Sheet) (booths []*booth, _ error) {
+	code := ballot.NewChangeCode()
 	for i, contest := range sheet.Contests {
-		booths = append(booths, &booth{Session: b.Session, dir: b.dir, client: b.client, pass: b.pass, loginDir: b.loginDir, id: contest.Job.Id, isTold: i > 0, contest: new(contestPart)})
+		booths = append(booths, &booth{Session: b.Session, dir: b.dir, client: b.client, pass: b.pass, loginDir: b.loginDir, id: contest.Job.Id, isTold: i > 0, contest: &contestPart{code: code}})
 	}
 	if len(b.args) == 0 && b.terminal != nil {
 		b.Note("%s", sheetHeading(sheet))

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client/election"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
@@ -83,7 +84,30 @@ func (e *Election) Draft(whole Electorate, columns []string, now time.Time) (*el
 		}
 		d.Requests, titles[asSeen(r.Spec.Title)] = append(d.Requests, r), true
 	}
+	d.LeftOut = leftOut(d.Requests, whole, columns)
 	return d, nil
+}
+
+// leftOut is there because a blank or misspelt cell makes a group of its own, whose members would silently lack their seat.
+func leftOut(requests []election.Request, whole Electorate, columns []string) (warnings []string) {
+	named := make([][]uint32, len(whole.Roll.Breakdowns))
+	for _, r := range requests {
+		for _, limit := range r.Spec.GetElectorate().GetLimits() {
+			named[limit.Breakdown] = append(named[limit.Breakdown], limit.Groups...)
+		}
+	}
+	for at, breakdown := range whole.Roll.Breakdowns {
+		for group, name := range breakdown.Groups {
+			if named[at] == nil || slices.Contains(named[at], uint32(group)) {
+				continue
+			}
+			only := &api.Electorate{Limits: []*api.Electorate_Limit{{Breakdown: uint32(at), Groups: []uint32{uint32(group)}}}}
+			if members := roll.Admitted(whole.Crowds, &api.JobSpec{Breakdowns: whole.Roll.Breakdowns, Electorate: only}).Size().Voters; members > 0 {
+				warnings = append(warnings, fmt.Sprintf("no contest names the %s %q, which has %s", columns[at], name, display.Count(int(members), "member")))
+			}
+		}
+	}
+	return warnings
 }
 
 func (c Contest) request(whole Electorate, columns []string, now time.Time) (r election.Request, err error) {

@@ -18,6 +18,8 @@ import (
 type Draft struct {
 	Title, Description string
 	Requests           []Request
+	// LeftOut says which groups no contest is for, of a column by which some are limited.
+	LeftOut []string
 }
 
 // A Request is that of one contest. Its Spec has its roll and any electorate, and is sized by its Voters.
@@ -56,7 +58,7 @@ func (d *Draft) Closes() time.Time {
 	return time.UnixMilli(first)
 }
 
-// Warnings name the contests that will fail even if all their present voters vote.
+// Warnings name the contests that will fail even if all their present voters vote, and the groups that are left out.
 func (d *Draft) Warnings() (warnings []string) {
 	for _, r := range d.Requests {
 		if r.Voters.Voters < r.Spec.MinBallots {
@@ -64,7 +66,7 @@ func (d *Draft) Warnings() (warnings []string) {
 				r.Spec.Title, r.Spec.MinBallots, r.Voters.Voters))
 		}
 	}
-	return warnings
+	return append(warnings, d.LeftOut...)
 }
 
 // Quotes has one for each contest.
