@@ -21,9 +21,11 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/organiser/actions"
 	"github.com/quorumglass/quorumglass/internal/organiser/backup"
 	"github.com/quorumglass/quorumglass/internal/organiser/outbox"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
+	"github.com/quorumglass/quorumglass/internal/organiser/staff"
 	"github.com/quorumglass/quorumglass/internal/organiser/store"
 	"github.com/quorumglass/quorumglass/internal/organiser/vault"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
@@ -62,6 +64,12 @@ type Config struct {
 
 // A Desk is safe for concurrent use.
 type Desk struct {
+	*shared
+	by staff.Person
+}
+
+// shared is the same in everybody's hands.
+type shared struct {
 	Outbox *outbox.Outbox
 
 	db       *store.Store
@@ -136,7 +144,7 @@ func newDesk(config Config, leave func()) (*Desk, error) {
 	case err != nil:
 		return nil, err
 	}
-	d := &Desk{db: db, archives: backup.ArchivesBeside(config.Path), acting: make(turn, 1), config: config, leave: sync.OnceFunc(leave)}
+	d := &Desk{&shared{db: db, archives: backup.ArchivesBeside(config.Path), acting: make(turn, 1), config: config, leave: sync.OnceFunc(leave)}, staff.Local}
 	d.backups = backup.New(db, d.archives, hasAccount)
 	d.Outbox = outbox.New(outbox.Config{
 		Store: db, Lent: config.Mail, Links: d.linksFor, Explain: Explain,
@@ -152,15 +160,26 @@ func newDesk(config Config, leave func()) (*Desk, error) {
 
 // Backup writes everything, encrypted. Whoever has it and its passphrase can spend the account and vote for anybody.
 func (d *Desk) Backup(w io.Writer, passphrase string) error {
+	if err := d.by.Need(staff.Own); err != nil {
+		return err
+	}
+	if passphrase != "" { // or it is refused
+		if err := d.db.Transact(func(tx *store.Tables) error { return d.log(tx, nil, "saved a backup", actions.Counts{Backups: 1}, "") }); err != nil {
+			return err
+		}
+	}
 	defer d.newDrafts.Clear()
 	return d.backups.Save(w, passphrase)
 }
 
 // Restore is [backup.Console.Restore], after which the desk forgets what it knew of the old store.
 func (d *Desk) Restore(from io.Reader, passphrase func() (string, error)) (saved string, err error) {
+	if err := d.by.Need(staff.Own); err != nil {
+		return "", err
+	}
 	d.acting.Lock()
 	defer d.acting.Unlock()
-	if saved, err = d.backups.Restore(from, passphrase); saved != "" {
+	if saved, err = d.backups.Restore(from, passphrase, d.record(nil, "restored a backup", actions.Counts{})); saved != "" {
 		d.newDrafts.Clear()
 		d.disconnect()
 	}

@@ -7,10 +7,8 @@ import (
 	"fmt"
 	"html/template"
 	"io"
-	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"unicode"
 
 	"github.com/skip2/go-qrcode"
@@ -64,38 +62,15 @@ func (d *Desk) WriteLinks(w io.Writer, id string, voters []Voter) error {
 	if err != nil {
 		return err
 	}
-	voters, err = withLinks(i.Poll, voters)
+	linked, err := d.handOut(i, voters, inFile)
 	if err != nil {
 		return err
 	}
 	rows := [][]string{{"number", "name", "email", "weight", "group", "link", "second_link"}}
-	for _, v := range i.linked(voters) {
+	for _, v := range linked {
 		rows = append(rows, append(cellsOf(v.Member, i.Form().Decimals), v.Link, v.Second))
 	}
 	return WriteCSV(w, rows)
-}
-
-type linkedVoter struct {
-	Voter
-	Link, Second string
-}
-
-// linked signs on every core, since that is most of the time that a large roll takes.
-func (i *issuer) linked(voters []Voter) []linkedVoter {
-	all := make([]linkedVoter, len(voters))
-	for n, v := range voters {
-		all[n].Voter = v
-	}
-	var signing sync.WaitGroup
-	for share := range slices.Chunk(all, 1+len(all)/runtime.GOMAXPROCS(0)) {
-		signing.Go(func() {
-			for n, v := range share {
-				share[n].Link, share[n].Second = i.links(v.Voter)
-			}
-		})
-	}
-	signing.Wait()
-	return all
 }
 
 //go:embed letters.html
@@ -107,7 +82,7 @@ func (d *Desk) WriteLetters(w io.Writer, id string, voters []Voter) error {
 	if err != nil {
 		return err
 	}
-	voters, err = withLinks(i.Poll, voters)
+	linked, err := d.handOut(i, voters, onLetters)
 	if err != nil {
 		return err
 	}
@@ -115,7 +90,7 @@ func (d *Desk) WriteLetters(w io.Writer, id string, voters []Voter) error {
 	if err != nil {
 		return err
 	}
-	return letters.Execute(w, map[string]any{"Poll": i.Job.Spec(), "IsRoll": i.IsRoll, "Opened": outbox.Opened(i.Poll), "Opens": outbox.OpensLater(i.Poll), "Closes": i.Closes().Format(outbox.DateFormat), "Letters": i.linked(voters)})
+	return letters.Execute(w, map[string]any{"Poll": i.Job.Spec(), "IsRoll": i.IsRoll, "Opened": outbox.Opened(i.Poll), "Opens": outbox.OpensLater(i.Poll), "Closes": i.Closes().Format(outbox.DateFormat), "Letters": linked})
 }
 
 // codeImage returns a link's QR code as a data URL.

@@ -73,7 +73,7 @@ func (d *Desk) settleIssuing(ctx context.Context, p *Poll) (refusal, err error) 
 	return refusal, d.db.Change(id, func(tx *store.Tables, p *Poll) error {
 		p.Issuing = nil
 		if refusal != nil {
-			return giveUpIssuing(tx, u, p, refusal)
+			return cmp.Or(giveUpIssuing(tx, u, p, refusal), d.logRefusal(tx, p, refusal))
 		}
 		if u.File != "" {
 			p.Issuing, u.Entered = u, true

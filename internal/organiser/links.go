@@ -2,10 +2,17 @@ package organiser
 
 import (
 	"crypto/ed25519"
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/organiser/actions"
 	"github.com/quorumglass/quorumglass/internal/organiser/outbox"
+	"github.com/quorumglass/quorumglass/internal/organiser/staff"
 	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
 
@@ -58,8 +65,71 @@ func (d *Desk) Link(id string, voter uint32) (string, error) {
 	if i.LacksLink(v.Member) {
 		return "", store.ErrRevoked
 	}
-	link, _ := i.links(v)
-	return link, nil
+	linked, err := d.handOut(i, []Voter{v}, onScreen)
+	if err != nil {
+		return "", err
+	}
+	return linked[0].Link, nil
+}
+
+// A road is a way for links to reach somebody other than their members, as the log words it.
+type road string
+
+const (
+	onScreen  road = "was shown a link"
+	inFile    road = "saved links to a file"
+	onLetters road = "made letters with links"
+)
+
+// handOut is the one place at which links leave the console, but for those that go straight to their members: by mail to
+// the address on the roll, or at a [Door]. It checks the role, and makes no link until the log has it.
+func (d *Desk) handOut(i *issuer, voters []Voter, by road) ([]linkedVoter, error) {
+	if err := d.by.Need(staff.Run); err != nil {
+		return nil, err
+	}
+	voters, err := withLinks(i.Poll, voters)
+	if err != nil {
+		return nil, err
+	}
+	counts := actions.Counts{Exported: len(voters)}
+	if by == onScreen {
+		counts = actions.Counts{Shown: len(voters)}
+	}
+	const mostNamed = 20
+	var whose []string
+	for _, v := range voters[:min(len(voters), mostNamed)] {
+		whose = append(whose, v.Label())
+	}
+	if len(voters) > mostNamed {
+		whose = append(whose, fmt.Sprintf("and %d more", len(voters)-mostNamed))
+	}
+	if err := d.db.Transact(func(tx *store.Tables) error { return d.log(tx, i.Poll, string(by), counts, strings.Join(whose, "; ")) }); err != nil {
+		return nil, err
+	}
+	return i.linked(voters), nil
+}
+
+type linkedVoter struct {
+	Voter
+	Link, Second string
+}
+
+// linked signs on every core, since that is most of the time that a large roll takes.
+func (i *issuer) linked(voters []Voter) []linkedVoter {
+	all := make([]linkedVoter, len(voters))
+	for n, v := range voters {
+		all[n].Voter = v
+	}
+	var signing sync.WaitGroup
+	for share := range slices.Chunk(all, 1+len(all)/runtime.GOMAXPROCS(0)) {
+		signing.Go(func() {
+			for n, v := range share {
+				share[n].Link, share[n].Second = i.links(v.Voter)
+			}
+		})
+	}
+	signing.Wait()
+	return all
 }
 
 // linksFor is for the outbox.

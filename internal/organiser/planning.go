@@ -12,6 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client/election"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
+	"github.com/quorumglass/quorumglass/internal/organiser/staff"
 	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
 
@@ -21,6 +22,9 @@ type Destination func(plan rollchange.Plan, revision uint64) error
 // beginChange reads a roll from the network, has the core plan a change to it, and stores that. A standing roll is given by its own row.
 // Nothing else may change the roll meanwhile, so it needs d.acting, or a register's turn. To may be nil.
 func (d *Desk) beginChange(ctx context.Context, id string, request rollchange.Request, to Destination) error {
+	if err := d.by.Need(staff.Run); err != nil {
+		return err
+	}
 	p, err := d.db.Polls.Get(id)
 	if err != nil {
 		return err
@@ -58,10 +62,11 @@ func (d *Desk) beginChange(ctx context.Context, id string, request rollchange.Re
 	if err := d.checkNotRevoked(ctx, p, plan.Issuing); err != nil {
 		return err
 	}
-	return d.db.Set(id, func(p *Poll) {
+	return d.db.Change(id, func(tx *store.Tables, p *Poll) error {
 		if p.Begin(plan); p.Standing == nil {
 			p.Notice = ""
 		}
+		return d.logChange(tx, p, plan)
 	})
 }
 

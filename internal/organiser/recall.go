@@ -3,9 +3,12 @@ package organiser
 import (
 	"cmp"
 	"context"
+	"fmt"
 
+	"github.com/quorumglass/quorumglass/internal/organiser/actions"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
+	"github.com/quorumglass/quorumglass/internal/organiser/staff"
 	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
 
@@ -27,6 +30,9 @@ func (d *Desk) Recall(ctx context.Context, id string, v roll.Voter) error {
 // RecallReplacement says where the new link of a [rollchange.Untold] number went. The address
 // is empty if it did not change, or if there was no new link.
 func (d *Desk) RecallReplacement(id string, number uint32, email string) error {
+	if err := d.by.Need(staff.Run); err != nil {
+		return err
+	}
 	d.acting.Lock()
 	defer d.acting.Unlock()
 	return d.db.ChangeIn(Voting, id, func(tx *store.Tables, p *Poll) error {
@@ -34,7 +40,12 @@ func (d *Desk) RecallReplacement(id string, number uint32, email string) error {
 		if err != nil {
 			return err
 		}
-		return recallReplacement(tx, p, c, number, email)
+		var counts actions.Counts
+		if email != "" { // the next message takes the link there, whatever the other copy did
+			counts.SentElsewhere = 1
+		}
+		told := fmt.Sprintf("voter number %d, to %s", number, cmp.Or(email, "the same address"))
+		return cmp.Or(recallReplacement(tx, p, c, number, email), d.log(tx, p, "said where another copy sent a new link", counts, told))
 	})
 }
 

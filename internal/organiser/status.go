@@ -87,18 +87,23 @@ type Turnout struct {
 	Voted     int    `json:"voted"`
 }
 
+func titleOf(p *Poll) string {
+	title := cmp.Or(p.Job.Spec().GetTitle(), p.Plan.Title)
+	if title == "" && p.InMeeting && len(p.Plan.Questions) > 0 {
+		return p.Plan.Questions[0].Text
+	}
+	return title
+}
+
 func summaryOf(p *Poll) Status {
 	job, spec := p.Job, p.Job.Spec()
 	s := Status{
-		Public: p.Public, Stage: p.Stage(), Title: cmp.Or(spec.GetTitle(), p.Plan.Title), ClosesMs: job.ClosesMs(),
+		Public: p.Public, Stage: p.Stage(), Title: titleOf(p), ClosesMs: job.ClosesMs(),
 		Failure: whyFailed(job), Cancelled: job.GetFinal().GetFailure() == api.Failure_FAILURE_CANCELLED, Fee: spec.GetFee(),
 		Turnout:    Turnout{Voters: int(job.RollSize()), Voted: int(job.GetTurnout().GetBallots())},
 		MinBallots: spec.GetMinBallots(), GroupMinimum: spec.GetGroupMinimum(), Revoked: cmp.Or(job.GetFinal().GetRoll(), job.GetRoll()).GetRevoked(),
 		OpensMs: spec.GetOpensMs(), Moves: organising.Moves(job), NewsMs: newsMs(p), Locked: p.IsLocked(), Resaving: archiveAwaitsRelease(p),
 		MarkedAside: p.MarkedAside,
-	}
-	if s.Title == "" && p.InMeeting && len(p.Plan.Questions) > 0 {
-		s.Title = p.Plan.Questions[0].Text
 	}
 	s.Quorum, s.MaySetAside, s.SetAside = quorumOf(p), spec.GetMaySetAside(), job.WasSetAside()
 	if s.SetAside {

@@ -59,6 +59,9 @@ func (d *Desk) settleAmendment(ctx context.Context, p *Poll, limit Limit) (refus
 		case isRefused:
 			refusal, failure = failure, nil
 			p.Standing.Amendment, p.Notice = nil, "The roll was not changed. "+Explain(refusal)
+			if err := d.logRefusal(tx, p, refusal); err != nil {
+				return err
+			}
 		case a.File == "":
 			p.Standing.Amendment = nil
 		}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quorumglass/quorumglass/internal/organiser/actions"
 	"github.com/quorumglass/quorumglass/internal/organiser/problem"
 	"github.com/quorumglass/quorumglass/internal/organiser/store"
 	"github.com/quorumglass/quorumglass/internal/organiser/vault"
@@ -21,8 +22,10 @@ const errNotABackup = problem.Problem("This file is not a backup of a Quorumglas
 // Restore replaces everything with a backup, but keeps the voters who were added to its polls since, and the links that were replaced.
 // What was here is first saved to a file, whose path it returns. Nothing else may change a roll or launch a poll meanwhile.
 //
+// The log keeps its own entries and the backup's, and the record of the restore joins them.
+//
 // It also takes such a saved file, and a backup of version 2, which is a bare store. It calls passphrase only if it needs one.
-func (c *Console) Restore(backup io.Reader, passphrase func() (string, error)) (saved string, err error) {
+func (c *Console) Restore(backup io.Reader, passphrase func() (string, error), restored actions.Record) (saved string, err error) {
 	if err := c.checkNothingUnsettled(); err != nil {
 		return "", err
 	}
@@ -50,7 +53,14 @@ func (c *Console) Restore(backup io.Reader, passphrase func() (string, error)) (
 		os.Remove(saved)
 		return "", err
 	}
-	return saved, c.db.ReplaceWith(file.Name(), merge)
+	return saved, c.db.ReplaceWith(file.Name(), func(tx *store.Tables, replace func() error) error {
+		head, err := tx.Actions.Head()
+		if err := cmp.Or(err, merge(tx, replace)); err != nil {
+			return err
+		}
+		restored.Follows = []string{head} // and the backup's last entry, which is the last of all if this log lacked it
+		return tx.Actions.Append(restored, "")
+	})
 }
 
 // checkNothingUnsettled keeps a restore from forgetting a write that may yet be made, or a revoked voter's new link.

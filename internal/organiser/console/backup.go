@@ -19,10 +19,10 @@ func (c *Console) knownPassphrase() string {
 	return text
 }
 
-func (c *Console) backup(w http.ResponseWriter, _ *http.Request, _ string) error {
+func (c *Console) backup(w http.ResponseWriter, r call) error {
 	saveAs(w, "quorumglass-backup-"+time.Now().Format(time.DateOnly)+".age")
 	out := &begun{Writer: w}
-	err := c.desk.Backup(out, c.knownPassphrase())
+	err := r.desk.Backup(out, c.knownPassphrase())
 	if err != nil && out.hasBegun {
 		panic(http.ErrAbortHandler) // so that the browser does not save a part as the whole
 	}
@@ -40,7 +40,7 @@ func (b *begun) Write(data []byte) (int, error) {
 }
 
 func (c *Console) restore(r call) (any, error) {
-	return c.desk.Restore(io.LimitReader(r.Body, maxBackup), func() (string, error) {
+	return r.desk.Restore(io.LimitReader(r.Body, maxBackup), func() (string, error) {
 		typed, err := url.PathUnescape(r.Header.Get(passphraseHeader))
 		return cmp.Or(typed, c.knownPassphrase()), err
 	})

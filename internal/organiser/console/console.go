@@ -9,24 +9,22 @@ package console
 
 import (
 	"context"
-	"crypto/hmac"
 	"crypto/rand"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
-	"net/url"
 	"strconv"
 	"sync/atomic"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/staff"
 	"github.com/quorumglass/quorumglass/web"
 )
 
 const (
-	// ticketLife is how long an address from [Console.ticket] opens its file.
+	// ticketLife is how long an address from [caller.ticket] opens its file.
 	ticketLife = 5 * time.Minute
 	maxJSON    = 8 << 20
 	maxRoll    = 64 << 20
@@ -46,10 +44,11 @@ type Demo struct {
 type Console struct {
 	saver      saver
 	authoriser authoriser
-	desk       *organiser.Desk
-	demo       *Demo
-	token      string
-	listener   net.Listener
+	// desk is in nobody's hands. A route has its caller's.
+	desk     *organiser.Desk
+	demo     *Demo
+	token    string
+	listener net.Listener
 	// passphrase is that of backups. It is empty until one is known.
 	passphrase atomic.Value
 }
@@ -60,7 +59,7 @@ func Listen(desk *organiser.Desk, port int, demo *Demo) (*Console, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Console{desk: desk, demo: demo, token: rand.Text(), listener: listener}, nil
+	return &Console{desk: desk.As(staff.Nobody), demo: demo, token: rand.Text(), listener: listener}, nil
 }
 
 // URL logs in whoever opens it.
@@ -92,8 +91,12 @@ func (c *Console) handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", web.Console())
 	mux.Handle("GET "+web.StaticPath, web.Static())
-	mux.Handle("/api/", guard(c.hasToken, c.api()))
-	mux.Handle("GET /files/", guard(c.hasTicket, c.files()))
+	routes := http.NewServeMux()
+	for _, to := range c.routes() {
+		c.mount(routes, to)
+	}
+	mux.Handle("/api/", c.guard(routes))
+	mux.Handle("GET /files/", c.guard(routes))
 	_, port, _ := net.SplitHostPort(c.listener.Addr().String())
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// A site whose name has been pointed at 127.0.0.1 still sends its own name.
@@ -103,42 +106,4 @@ func (c *Console) handler() http.Handler {
 		}
 		mux.ServeHTTP(w, r)
 	})
-}
-
-func guard(allowed func(*http.Request) bool, next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		header := w.Header()
-		header.Set("Cache-Control", "no-store")
-		header.Set("X-Content-Type-Options", "nosniff")
-		header.Set("Referrer-Policy", "no-referrer")
-		header.Set("Cross-Origin-Resource-Policy", "same-origin")
-		header.Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; img-src data:; frame-ancestors 'self'")
-		site := r.Header.Get("Sec-Fetch-Site")
-		if site == "cross-site" || site == "same-site" || !allowed(r) {
-			http.Error(w, "This address has expired. Open it again from the console.", http.StatusUnauthorized)
-			return
-		}
-		next.ServeHTTP(w, r)
-	})
-}
-
-func (c *Console) hasToken(r *http.Request) bool {
-	return hmac.Equal([]byte(r.Header.Get("Authorization")), []byte("Bearer "+c.token))
-}
-
-// ticket returns an address that opens one file for a short while. A download, a
-// frame or a new tab cannot send a header, and the token must stay out of the history.
-func (c *Console) ticket(path string, query url.Values, expires time.Time) string {
-	query.Del("ticket")
-	query.Set("expires", strconv.FormatInt(expires.Unix(), 10))
-	address := path + "?" + query.Encode()
-	mac := hmac.New(sha256.New, []byte(c.token))
-	mac.Write([]byte(address))
-	return fmt.Sprintf("%s&ticket=%x", address, mac.Sum(nil))
-}
-
-func (c *Console) hasTicket(r *http.Request) bool {
-	seconds, _ := strconv.ParseInt(r.URL.Query().Get("expires"), 10, 64) // or 0, which is past
-	expires := time.Unix(seconds, 0)
-	return time.Now().Before(expires) && hmac.Equal([]byte(r.RequestURI), []byte(c.ticket(r.URL.EscapedPath(), r.URL.Query(), expires)))
 }

@@ -54,7 +54,7 @@ func TestOnlyItsOwnPageGetsIn(t *testing.T) {
 		"no ticket":           {send("GET", host, "/files/backup"), http.StatusUnauthorized},
 		"another's ticket":    {send("GET", host, strings.Replace(backup, "backup", "a/voters/links", 1)), http.StatusUnauthorized},
 		"a widened ticket":    {send("GET", host, strings.Replace(backup, "&", "&selection=all&", 1)), http.StatusUnauthorized},
-		"an old ticket":       {send("GET", host, c.ticket("/files/backup", url.Values{}, time.Now().Add(-time.Second))), http.StatusUnauthorized},
+		"an old ticket":       {send("GET", host, caller{secret: c.token}.ticket("/files/backup", url.Values{}, time.Now().Add(-time.Second))), http.StatusUnauthorized},
 	} {
 		if test.response.Code != test.want || test.response.Header().Get("Access-Control-Allow-Origin") != "" {
 			t.Errorf("%s gets %d, not %d, with %v", name, test.response.Code, test.want, test.response.Header())

@@ -11,31 +11,20 @@ import (
 
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/staff"
 	"github.com/quorumglass/quorumglass/web"
 )
 
-// A file writes nothing before it knows that it can write all, unless the disk fails.
-type file func(w http.ResponseWriter, r *http.Request, poll string) error
-
-func (f file) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if err := f(w, r, r.PathValue("poll")); err != nil {
-		w.Header().Del("Content-Disposition")
-		http.Error(w, organiser.Explain(err), http.StatusUnprocessableEntity)
+func (c *Console) fileRoutes() []route {
+	return []route{
+		gives(staff.Own, "/files/backup", c.backup),
+		gives(staff.Look, "/files/{poll}/preview", c.preview),
+		gives(staff.Read, "/files/{poll}/archive", c.archive),
+		gives(staff.Read, "/files/{poll}/result/{ext}", c.resultFile),
+		gives(staff.Read, "/files/{poll}/voters/list", votersFile("list")),
+		gives(staff.Run, "/files/{poll}/voters/links", votersFile("links")),
+		gives(staff.Run, "/files/{poll}/voters/letters", votersFile("letters")),
 	}
-}
-
-func (c *Console) files() http.Handler {
-	mux := http.NewServeMux()
-	for pattern, f := range map[string]file{
-		"/files/backup":              c.backup,
-		"/files/{poll}/preview":      c.preview,
-		"/files/{poll}/archive":      c.archive,
-		"/files/{poll}/result/{ext}": c.resultFile,
-		"/files/{poll}/voters/{as}":  c.votersFile,
-	} {
-		mux.Handle(pattern, f)
-	}
-	return mux
 }
 
 // saveAs makes the browser save a file. The page's link may give it a better name.
@@ -44,20 +33,20 @@ func saveAs(w http.ResponseWriter, name string) {
 	w.Header().Set("Content-Disposition", fmt.Sprintf("attachment; filename=%q", name))
 }
 
-func (c *Console) preview(w http.ResponseWriter, r *http.Request, poll string) error {
-	spec, err := c.desk.Preview(poll)
+func (c *Console) preview(w http.ResponseWriter, r call) error {
+	spec, err := r.desk.Preview(r.poll)
 	if err != nil {
 		return err
 	}
-	details, err := c.desk.Details(poll)
+	details, err := r.desk.Details(r.poll)
 	if err == nil {
-		web.ServePreview(w, r, spec, details)
+		web.ServePreview(w, r.Request, spec, details)
 	}
 	return err
 }
 
-func (c *Console) archive(w http.ResponseWriter, r *http.Request, poll string) error {
-	status, err := c.desk.Status(poll)
+func (c *Console) archive(w http.ResponseWriter, r call) error {
+	status, err := r.desk.Status(r.poll)
 	if err != nil {
 		return err
 	}
@@ -70,20 +59,20 @@ func (c *Console) archive(w http.ResponseWriter, r *http.Request, poll string) e
 	if status.Resaving {
 		return organiser.Problem("The archive is being saved again, with the release. Try again in a moment.")
 	}
-	if err := c.desk.CheckArchive(poll); err != nil {
+	if err := r.desk.CheckArchive(r.poll); err != nil {
 		return err
 	}
 	saveAs(w, fmt.Sprintf("poll-%d.zip", status.Number))
-	http.ServeFile(w, r, status.Archive.Path)
+	http.ServeFile(w, r.Request, status.Archive.Path)
 	return nil
 }
 
-func (c *Console) resultFile(w http.ResponseWriter, r *http.Request, poll string) error {
-	status, err := c.desk.Status(poll)
+func (c *Console) resultFile(w http.ResponseWriter, r call) error {
+	status, err := r.desk.Status(r.poll)
 	if err != nil {
 		return err
 	}
-	content, err := c.desk.Result(poll, r.PathValue("ext"))
+	content, err := r.desk.Result(r.poll, r.PathValue("ext"))
 	if err != nil {
 		return err
 	}
@@ -112,28 +101,32 @@ var (
 	}
 )
 
-func (c *Console) votersFile(w http.ResponseWriter, r *http.Request, poll string) error {
-	status, err := c.desk.Status(poll)
+func votersFile(as string) file {
+	return func(w http.ResponseWriter, r call) error { return writeVoters(w, r, as) }
+}
+
+func writeVoters(w http.ResponseWriter, r call, as string) error {
+	status, err := r.desk.Status(r.poll)
 	if err != nil {
 		return err
 	}
-	voters, err := c.desk.Voters(poll, r.FormValue("selection"), r.FormValue("search"))
+	voters, err := r.desk.Voters(r.poll, r.FormValue("selection"), r.FormValue("search"))
 	if err != nil {
 		return err
 	}
 	if one := r.FormValue("voter"); one != "" {
 		voters = slices.DeleteFunc(voters, func(v organiser.Voter) bool { return fmt.Sprint(v.ID) != one })
 	}
-	switch as := r.PathValue("as"); {
+	switch {
 	case as == "list":
 		saveAs(w, fmt.Sprintf("poll-%d-voters.csv", status.Number))
-		return c.desk.WriteVoters(w, poll, voters)
+		return r.desk.WriteVoters(w, r.poll, voters)
 	case status.Stage != organiser.Voting:
 		return organiser.Problem("Links can be had only while the poll is open.")
 	case as == "letters":
 		w.Header().Set("Content-Type", "text/html; charset=utf-8")
-		return c.desk.WriteLetters(w, poll, voters)
+		return r.desk.WriteLetters(w, r.poll, voters)
 	}
 	saveAs(w, fmt.Sprintf("poll-%d-links.csv", status.Number))
-	return c.desk.WriteLinks(w, poll, voters)
+	return r.desk.WriteLinks(w, r.poll, voters)
 }

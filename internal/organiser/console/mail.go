@@ -3,7 +3,28 @@ package console
 import (
 	"context"
 	"sync"
+
+	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/outbox"
+	"github.com/quorumglass/quorumglass/internal/organiser/staff"
 )
+
+// Whoever chooses the mail server gets every link that is sent, so that is for an owner.
+func (c *Console) mailRoutes() []route {
+	return []route{
+		reads(staff.Run, "/api/mail", showing(c.readMail)),
+		does(staff.Own, "PUT /api/mail", loggedByTheDesk, c.saver.over("mail", c.readMail, taking(func(r call, m outbox.Mail) error { return r.desk.SetMail(m) }))),
+		does(staff.Own, "POST /api/mail/authorise", "began a sign-in to the mail provider", c.authoriseMail),
+
+		does(staff.Run, "PUT /api/polls/{poll}/wording", loggedByTheDesk, c.saver.over("wording", c.readPoll, taking(func(r call, w organiser.Wording) error { return r.desk.SetWording(r.poll, w) }))),
+		does(staff.Run, "POST /api/polls/{poll}/test", "sent a test invitation", taking(func(r call, to string) error { return r.desk.Outbox.SendTest(r.ctx, r.poll, to) })),
+		does(staff.Run, "POST /api/polls/{poll}/reminder", "sent a test reminder", taking(func(r call, to string) error { return r.desk.Outbox.SendTestReminder(r.ctx, r.poll, to) })),
+		does(staff.Run, "POST /api/polls/{poll}/invite", "sent the invitations", func(r call) (any, error) { return nil, r.desk.Outbox.Invite(r.poll) }),
+		does(staff.Run, "PUT /api/polls/{poll}/paused", "paused or resumed the mail", taking(func(r call, paused bool) error { return r.desk.Outbox.Pause(r.poll, paused) })),
+		does(staff.Run, "POST /api/polls/{poll}/reminders", "set a reminder", taking(c.remind)),
+		does(staff.Run, "DELETE /api/polls/{poll}/reminders", "withdrew a reminder", taking(func(r call, a aboutReminder) error { return r.desk.Outbox.DropReminder(r.poll, a.DueMs) })),
+	}
+}
 
 // An authoriser awaits one sign-in to the mail provider at a time.
 type authoriser struct {
@@ -22,8 +43,8 @@ func (a *authoriser) replace(await func(context.Context) error) {
 	go await(ctx) // it has a time limit, and shows its error in the tab in which the person signed in
 }
 
-func (c *Console) authoriseMail(call) (any, error) {
-	page, await, err := c.desk.Outbox.AuthoriseMail()
+func (c *Console) authoriseMail(r call) (any, error) {
+	page, await, err := r.desk.Outbox.AuthoriseMail()
 	if err == nil {
 		c.authoriser.replace(await)
 	}

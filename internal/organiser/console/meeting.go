@@ -6,28 +6,29 @@ import (
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
+	"github.com/quorumglass/quorumglass/internal/organiser/staff"
 )
 
-// meetingAPI has the calls for standing rolls, motions and moving a close.
-func (c *Console) meetingAPI() map[string]endpoint {
-	d := c.desk
-	return map[string]endpoint{
-		"POST /api/rolls":                 func(call) (any, error) { return d.NewRoll(plan.Poll{}) },
-		"GET /api/polls/{poll}/polls":     func(r call) (any, error) { return d.PollsOn(r.poll) },
-		"POST /api/polls/{poll}/polls":    func(r call) (any, error) { return d.NewDraftOn(r.poll, c.blankDraft()) },
-		"POST /api/polls/{poll}/motions":  c.newMotion,
-		"PUT /api/polls/{poll}/member":    taking(c.changeMember),
-		"DELETE /api/polls/{poll}/member": taking(func(r call, a aboutVoter) error { return d.AmendMember(r.ctx, r.poll, a.Voter, nil) }),
-		"POST /api/polls/{poll}/opening":  func(r call) (any, error) { return nil, d.AwaitOpening(r.Context(), r.poll) },
-		"POST /api/polls/{poll}/extend":   taking(func(r call, closesMs int64) error { return d.Extend(r.ctx, r.poll, time.UnixMilli(closesMs)) }),
-		"POST /api/polls/{poll}/aside":    func(r call) (any, error) { return nil, d.SetAside(r.ctx, r.poll) },
-		"POST /api/polls/{poll}/close":    func(r call) (any, error) { return nil, d.CloseNow(r.ctx, r.poll) },
+// meetingRoutes are for standing rolls, motions and moving a close.
+func (c *Console) meetingRoutes() []route {
+	return []route{
+		does(staff.Run, "POST /api/rolls", "began a standing roll", func(r call) (any, error) { return r.desk.NewRoll(plan.Poll{}) }),
+		reads(staff.Look, "/api/polls/{poll}/polls", func(r call) (any, error) { return r.desk.PollsOn(r.poll) }),
+		does(staff.Run, "POST /api/polls/{poll}/polls", "began a draft", func(r call) (any, error) { return r.desk.NewDraftOn(r.poll, c.blankDraft()) }),
+		does(staff.Run, "POST /api/polls/{poll}/motions", "put a motion on the agenda", c.newMotion),
+		does(staff.Run, "PUT /api/polls/{poll}/member", loggedByTheDesk, taking(c.changeMember)),
+		does(staff.Run, "DELETE /api/polls/{poll}/member", loggedByTheDesk, taking(func(r call, a aboutVoter) error { return r.desk.AmendMember(r.ctx, r.poll, a.Voter, nil) })),
+		// This only waits.
+		does(staff.Run, "POST /api/polls/{poll}/opening", loggedByTheDesk, func(r call) (any, error) { return nil, r.desk.AwaitOpening(r.Context(), r.poll) }),
+		does(staff.Run, "POST /api/polls/{poll}/extend", "put off the close", taking(func(r call, closesMs int64) error { return r.desk.Extend(r.ctx, r.poll, time.UnixMilli(closesMs)) })),
+		does(staff.Run, "POST /api/polls/{poll}/aside", "set it aside", func(r call) (any, error) { return nil, r.desk.SetAside(r.ctx, r.poll) }),
+		does(staff.Run, "POST /api/polls/{poll}/close", "closed the voting", func(r call) (any, error) { return nil, r.desk.CloseNow(r.ctx, r.poll) }),
 	}
 }
 
 func (c *Console) newMotion(r call) (id any, err error) {
 	_, err = taking(func(r call, m organiser.Motion) (err error) {
-		id, err = c.desk.NewMotion(r.poll, m)
+		id, err = r.desk.NewMotion(r.poll, m)
 		return err
 	})(r)
 	return id, err
@@ -43,10 +44,10 @@ type memberTerms struct {
 func (c *Console) changeMember(r call, terms memberTerms) (err error) {
 	renewal := &rollchange.Renewal{Group: terms.Group, VotesMayShow: terms.VotesMayShow}
 	if terms.Weight != "" {
-		renewal.Weight, err = c.desk.Units(r.poll, terms.Weight)
+		renewal.Weight, err = r.desk.Units(r.poll, terms.Weight)
 	}
 	if err != nil {
 		return err
 	}
-	return c.desk.AmendMember(r.ctx, r.poll, terms.Voter, renewal)
+	return r.desk.AmendMember(r.ctx, r.poll, terms.Voter, renewal)
 }

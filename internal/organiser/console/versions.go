@@ -26,7 +26,7 @@ func versionOf(value any) string {
 }
 
 func (c *Console) readPoll(r call) (any, versions, error) {
-	s, err := c.desk.Status(r.poll)
+	s, err := r.desk.Status(r.poll)
 	v := versions{"plan": versionOf(s.Plan), "reading": versionOf(s.Reading), "wording": versionOf(s.Wording)}
 	return struct {
 		organiser.Status
@@ -34,8 +34,8 @@ func (c *Console) readPoll(r call) (any, versions, error) {
 	}{s, v}, v, err
 }
 
-func (c *Console) readMail(call) (any, versions, error) {
-	m, err := c.desk.Outbox.Mail()
+func (c *Console) readMail(r call) (any, versions, error) {
+	m, err := r.desk.Outbox.Mail()
 	v := versions{"mail": versionOf([]any{m.Server, m.PerMinute, m.PerDay})} // the rest is not the page's to change
 	return struct {
 		outbox.Mail
@@ -43,10 +43,10 @@ func (c *Console) readMail(call) (any, versions, error) {
 	}{m, v}, v, err
 }
 
-func (c *Console) readCallback(call) (any, versions, error) {
-	r, err := c.desk.Callback()
-	v := versions{"callback": versionOf(r.URL)}
-	return map[string]any{"url": r.URL, "secret": r.Secret, "versions": v}, v, err
+func (c *Console) readCallback(r call) (any, versions, error) {
+	to, err := r.desk.Callback()
+	v := versions{"callback": versionOf(to.URL)}
+	return map[string]any{"url": to.URL, "secret": to.Secret, "versions": v}, v, err
 }
 
 // A reader returns what a page is sent, and the versions in that.
@@ -86,11 +86,11 @@ const errChangedSinceReview = organiser.Problem("Nothing was launched or paid, b
 
 // review takes the version first, so that a change meanwhile stops the launch.
 func (c *Console) review(r call) (any, error) {
-	version, err := c.desk.DraftDigest(r.poll)
+	version, err := r.desk.DraftDigest(r.poll)
 	if err != nil {
 		return nil, err
 	}
-	review, err := c.desk.Review(r.Context(), r.poll)
+	review, err := r.desk.Review(r.Context(), r.poll)
 	return struct {
 		*organiser.Review
 		Version string `json:"version"`
@@ -101,14 +101,14 @@ func (c *Console) review(r call) (any, error) {
 func (c *Console) launch(r call) (any, error) {
 	c.saver.mu.Lock()
 	defer c.saver.mu.Unlock()
-	stored, err := c.desk.DraftDigest(r.poll)
+	stored, err := r.desk.DraftDigest(r.poll)
 	if err != nil {
 		return nil, err
 	}
 	if r.isBehind(stored) {
 		return nil, errChangedSinceReview
 	}
-	return taking(func(r call, price uint64) error { return c.desk.Launch(r.ctx, r.poll, price) })(r)
+	return taking(func(r call, price uint64) error { return r.desk.Launch(r.ctx, r.poll, price) })(r)
 }
 
 func (r call) isBehind(stored string) bool {

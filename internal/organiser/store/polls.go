@@ -170,6 +170,9 @@ func (s *Store) Delete(id string, check func(*Tables, []*Poll) error) error {
 		if err := exec(tx, "DELETE FROM history WHERE ? AND registrar = ?", p.IsRoll, p.Job.Spec().GetRegistrar()); err != nil {
 			return err
 		}
+		if err := exec(tx, eraseDetails, id); err != nil {
+			return err
+		}
 		return exec(tx, dropStraySuccessions+"DELETE FROM rolls WHERE id NOT IN (SELECT roll FROM polls)")
 	})
 	if err != nil {

@@ -18,6 +18,7 @@ type Tables struct {
 	History  History
 	Messages Messages
 	Signins  Signins
+	Actions  Actions
 }
 
 // A source is the database or a transaction.
@@ -29,7 +30,7 @@ type source interface {
 }
 
 func tablesOf(s source) *Tables {
-	return &Tables{Settings{s}, Polls{s}, Files{s}, Members{s}, Voters{s}, Turnout{s}, History{s}, Messages{s}, Signins{s}}
+	return &Tables{Settings{s}, Polls{s}, Files{s}, Members{s}, Voters{s}, Turnout{s}, History{s}, Messages{s}, Signins{s}, Actions{s}}
 }
 
 // Transact makes all of some changes, or none.

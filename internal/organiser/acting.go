@@ -1,0 +1,159 @@
+package organiser
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/organiser/actions"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
+	"github.com/quorumglass/quorumglass/internal/organiser/staff"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
+)
+
+// As returns the same desk in another person's hands. What it does is logged under their name,
+// and unless their role allows, it gives out no link, changes no roll and makes no backup.
+func (d *Desk) As(who staff.Person) *Desk { return &Desk{d.shared, who} }
+
+// By is whose hands the desk is in.
+func (d *Desk) By() staff.Person { return d.by }
+
+// rollID is the same for all polls that the same links serve in.
+func rollID(p *Poll) string {
+	if p.Standing != nil {
+		return cmp.Or(p.Standing.Front, p.ID)
+	}
+	return p.ID
+}
+
+// record is of something that was done to a poll, or to the console if that is nil.
+func (d *Desk) record(p *Poll, what string, counts actions.Counts) actions.Record {
+	r := actions.Record{Who: d.by.Name, Role: string(d.by.Role), What: what, Counts: counts}
+	if p != nil {
+		r.Poll, r.Roll, r.Title = p.ID, rollID(p), clip(titleOf(p), 200)
+	}
+	return r
+}
+
+func clip(text string, most int) string { return fmt.Sprintf("%.*s", most, text) }
+
+// mostDetail bounds an entry.
+const mostDetail = 4000
+
+// log is for the transaction that does the action. A register has no log, since it has no colleagues and no report.
+func (d *Desk) log(tx *store.Tables, p *Poll, what string, counts actions.Counts, detail string) error {
+	if d.config.Registrar != nil {
+		return nil
+	}
+	return tx.Actions.Append(d.record(p, what, counts), clip(detail, mostDetail))
+}
+
+// sittingLasts is how long somebody's repeats of one action, such as the saving of a draft as they type, make one entry.
+const sittingLasts = 10 * time.Minute
+
+// LogAction must succeed before the action begins. The id is empty for what concerns no poll. Members may be named only in detail.
+func (d *Desk) LogAction(id, what, detail string) error { return d.logOnce(id, what, detail, 0) }
+
+// LogSitting is [Desk.LogAction], unless that would only repeat the last entry.
+func (d *Desk) LogSitting(id, what string) error { return d.logOnce(id, what, "", sittingLasts) }
+
+func (d *Desk) logOnce(id, what, detail string, within time.Duration) error {
+	return d.db.Transact(func(tx *store.Tables) (err error) {
+		var p *Poll
+		if id != "" {
+			if p, err = tx.Polls.Get(id); err != nil {
+				return err
+			}
+		}
+		last, err := tx.Actions.Latest("", 0, 1)
+		if err != nil || slices.ContainsFunc(last, func(e actions.Entry) bool {
+			return e.Who == d.by.Name && e.What == what && e.Poll == id && time.Since(time.UnixMilli(e.TimeMs)).Abs() < within
+		}) {
+			return err
+		}
+		return d.log(tx, p, what, actions.Counts{}, detail)
+	})
+}
+
+// rollOfID is [rollID] for a poll's id, and is empty for none.
+func (d *Desk) rollOfID(id string) (string, error) {
+	if id == "" {
+		return "", nil
+	}
+	p, err := d.db.Polls.Get(id)
+	if err != nil {
+		return "", err
+	}
+	return rollID(p), nil
+}
+
+// LogSummary checks the whole log, and counts what it has of the links that serve in a poll, or of all if the id is empty.
+func (d *Desk) LogSummary(id string) (actions.Summary, error) {
+	roll, err := d.rollOfID(id)
+	if err != nil {
+		return actions.Summary{}, err
+	}
+	all, err := d.db.Actions.All()
+	return actions.Summarise(all, roll), err
+}
+
+const rollChanged = "changed who has a link"
+
+// logChange is for the transaction that stores a plan, after which the console finishes it unasked.
+func (d *Desk) logChange(tx *store.Tables, p *Poll, plan rollchange.Plan) error {
+	if d.config.Registrar != nil {
+		return nil
+	}
+	var counts actions.Counts
+	var told []string
+	note := func(old []Member, now Member) {
+		switch {
+		case now.Weight == 0:
+			told = append(told, now.Label()+" is removed")
+		case len(old) == 0 || old[0].Weight == 0:
+			counts.Added++
+			told = append(told, now.Label()+" is added")
+		case now.Email != "" && now.Email != old[0].Email:
+			counts.Replaced, counts.SentElsewhere = counts.Replaced+1, counts.SentElsewhere+1
+			told = append(told, fmt.Sprintf("%s gets a new link, at %s in place of %s", old[0].Label(), now.Email, cmp.Or(old[0].Email, "no address")))
+		default:
+			counts.Replaced++
+			told = append(told, old[0].Label()+" gets a new link")
+		}
+	}
+	switch u := plan.Issuing; {
+	case plan.Amendment != nil:
+		for _, v := range plan.Amendment.Members {
+			old, err := tx.Members.List(p, store.WithID(v.ID))
+			if err != nil {
+				return err
+			}
+			note(old, v)
+		}
+	case u == nil:
+	case u.Replaces != nil:
+		old, err := replacedMember(tx, u, p)
+		if err != nil {
+			return err
+		}
+		now := old
+		now.Email = u.Voters[0].Email
+		note([]Member{old}, now)
+	default:
+		for v := range u.Members() {
+			note(nil, v)
+		}
+	}
+	return d.log(tx, p, rollChanged, counts, strings.Join(told, "; "))
+}
+
+// logRefusal takes back the counts of a change of which nothing was made.
+func (d *Desk) logRefusal(tx *store.Tables, p *Poll, refusal error) error {
+	begun, err := tx.Actions.LastOf(rollID(p), rollChanged)
+	if err != nil {
+		return err
+	}
+	return d.As(staff.Nobody).log(tx, p, "gave up that change", actions.Counts{}.Plus(-1, begun.Counts), Explain(refusal))
+}
