@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -19,8 +20,11 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
-// priceFlags let a charge double at most four times, so that the treasury can pay for any workload.
+// priceFlags let a charge double at most four times, so that the treasury can pay for any workload, unless that has settings of its own.
 func (s *session) priceFlags() []string {
+	if own := s.plan.Workload.Network.Settings; own != "" {
+		return append([]string{fmt.Sprint("--capacity=", genesis.ShardCapacity)}, strings.Fields(own)...)
+	}
 	polls := max(genesis.Recommended().DoublingPolls, uint64(len(s.plan.Polls))/4)
 	return []string{fmt.Sprint("--doubling-polls=", polls), "--doubling-ledger-gib=0", "--doubling-member-gib=0"}
 }

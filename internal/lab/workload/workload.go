@@ -49,6 +49,8 @@ type Network struct {
 	GatewayCores int `json:"gateway_cores,omitempty"`
 	// Shards is how many have each box as a process. With none, one is inside the replicas.
 	Shards int `json:"shards,omitempty"`
+	// Settings, if set, are the flags that it is founded with. Otherwise it has no capacity, and gentle prices.
+	Settings string `json:"settings,omitempty"`
 }
 
 // Majority returns the least number of replicas that can make a quorum.
