@@ -25,6 +25,10 @@ type Election struct {
 	// Closes is for each contest that has no close of its own.
 	Closes   time.Time
 	Contests []Contest
+	// So are these, which are as in a [Poll]. They translate the election's own title and description too.
+	Language     string
+	Translations Translations
+	Logo         []byte
 }
 
 // A Contest's Poll needs a Title of its own, and no Voters. Its price, minimum and turnout go by those who may vote in it.
@@ -52,7 +56,13 @@ func (r *StandingRoll) draftOf(roll *organising.VoterRoll, e Election) (*electio
 	d := &election.Draft{Title: e.Title, Description: e.Description}
 	for _, contest := range e.Contests {
 		contest.Closes = cmp.Or(contest.Closes, e.Closes)
-		request, err := r.requestOf(roll, contest, members)
+		if contest.Language = cmp.Or(contest.Language, e.Language); contest.Translations == nil {
+			contest.Translations = e.Translations
+		}
+		if contest.Logo == nil {
+			contest.Logo = e.Logo
+		}
+		request, err := r.requestOf(roll, contest, members, &api.Election{Title: e.Title, Description: e.Description})
 		if err != nil {
 			return nil, fmt.Errorf("%q: %w", contest.Title, err)
 		}
@@ -61,7 +71,7 @@ func (r *StandingRoll) draftOf(roll *organising.VoterRoll, e Election) (*electio
 	return d, nil
 }
 
-func (r *StandingRoll) requestOf(roll *organising.VoterRoll, c Contest, members []Voter) (request election.Request, _ error) {
+func (r *StandingRoll) requestOf(roll *organising.VoterRoll, c Contest, members []Voter, in *api.Election) (request election.Request, _ error) {
 	if c.Voters != nil {
 		return request, errors.New("a contest has no Voters of its own: give For")
 	}
@@ -82,7 +92,7 @@ func (r *StandingRoll) requestOf(roll *organising.VoterRoll, c Contest, members 
 	if electorate.Size = uint32(len(c.Voters)); limits != nil {
 		spec.Electorate = electorate
 	}
-	return election.Request{Spec: r.network.organiser.OnRoll(roll, spec), Details: c.details(), Voters: crowdsOf(c.Voters, spec).Size()}, nil
+	return election.Request{Spec: r.network.organiser.OnRoll(roll, spec), Details: c.details(spec, in), Voters: crowdsOf(c.Voters, spec).Size()}, nil
 }
 
 // PriceElection is [StandingRoll.Price] for [StandingRoll.CreateElection]. Like that, it refuses a contest that is too small for its minimum.

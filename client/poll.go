@@ -53,6 +53,8 @@ type Question struct {
 	// Details and Costs go by option.
 	Details []Detail
 	Costs   []uint64
+	// Pictures go by option too. Each is a PNG or a JPEG of at most 128 KiB, and is published as it is, with any metadata.
+	Pictures [][]byte
 	// MaxCost and Categories limit what a voter may Pick.
 	MaxCost    uint64
 	Categories []Category
@@ -84,6 +86,10 @@ type Poll struct {
 	Questions                              []Question
 	Voters                                 []Voter
 	Closes                                 time.Time
+	// Language is that of its texts, such as en. Translations need it. The Logo is like an option's picture.
+	Language     string
+	Translations Translations
+	Logo         []byte
 	// No ballot is taken before Opens. The close can be moved from EarliestClose to LatestClose, which is paid for. Left at zero,
 	// the poll closes early only once everybody has voted, and can be extended by as long again, up to a week.
 	Opens, EarliestClose, LatestClose time.Time
@@ -173,7 +179,7 @@ func (n *Network) check(poll Poll, spec *api.JobSpec) error {
 			return api.Refuse(api.Reason_REASON_MALFORMED, "question %d %v", i+1, err)
 		}
 	}
-	if _, err := organising.Describe(spec, poll.details()); err != nil {
+	if _, err := organising.Describe(spec, poll.details(spec, nil)); err != nil {
 		return err
 	}
 	ranked := slices.ContainsFunc(poll.Questions, func(q Question) bool { return q.Kind == STV })
@@ -249,7 +255,7 @@ func (n *Network) Create(ctx context.Context, key ed25519.PrivateKey, poll Poll)
 	if err := n.check(poll, spec); err != nil {
 		return 0, nil, err
 	}
-	number, err = n.organiser.RequestAsRegistrar(ctx, key, spec, poll.details())
+	number, err = n.organiser.RequestAsRegistrar(ctx, key, spec, poll.details(spec, nil))
 	if err != nil {
 		return 0, nil, err
 	}

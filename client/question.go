@@ -61,15 +61,3 @@ func (q Question) message() *api.Question {
 	}
 	return m
 }
-
-func (p Poll) details() *api.Details {
-	details := new(api.Details)
-	for i, q := range p.Questions {
-		for j, d := range q.Details {
-			if d != (Detail{}) {
-				details.Options = append(details.Options, &api.Details_Option{Question: uint32(i), Option: uint32(j), Description: d.Description, Link: d.Link})
-			}
-		}
-	}
-	return details
-}

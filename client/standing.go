@@ -285,7 +285,7 @@ func (r *StandingRoll) Create(ctx context.Context, poll Poll) (number uint64, er
 		if err := r.forgetClosed(ctx); err != nil {
 			return err
 		}
-		number, err = r.network.organiser.RequestDescribedOnRoll(ctx, r.payer, r.registrar, roll, spec, poll.details())
+		number, err = r.network.organiser.RequestDescribedOnRoll(ctx, r.payer, r.registrar, roll, spec, poll.details(spec, nil))
 		if _, isUnsettled := errors.AsType[*UnsettledError](err); err == nil || isUnsettled {
 			r.book.admitted.Store(r.book.admitted.Load().with(poll.Voters, spec))
 		}

@@ -160,7 +160,7 @@ func (d *Desk) proposeOnRoll(p *Poll, g *client.Genesis) (*proposal, error) {
 		return nil, problemf("%s Change those members' weights; or, in this vote's settings, count each member once or accept that votes may show.", sentence(err.Error()))
 	}
 	spec, err := requestOf(p, g, func(written plan.Poll) (*api.JobSpec, error) { return written.SpecOn(e) })
-	return &proposal{spec: spec, details: p.Plan.Details(), registrar: d.registrar(p), crowds: e.Crowds, draft: p.ID}, err
+	return &proposal{spec: spec, details: p.Plan.Details(spec), registrar: d.registrar(p), crowds: e.Crowds, draft: p.ID}, err
 }
 
 // findLaunch returns the number of the poll that a draft has made, or 0.

@@ -90,13 +90,13 @@ func requestFor(p *Poll, g *client.Genesis, in *Import, registrar ed25519.Public
 	})
 }
 
-// Details returns the descriptions and links of a poll's options.
-func (d *Desk) Details(id string) (*api.Details, error) {
+// Details returns those of a poll whose [Desk.Preview] this is.
+func (d *Desk) Details(id string, spec *api.JobSpec) (*api.Details, error) {
 	p, err := d.db.Polls.Get(id)
 	if err != nil {
 		return nil, err
 	}
-	return p.Plan.Details(), nil
+	return p.Plan.Details(spec), nil
 }
 
 // Preview returns a draft as the voting page takes it. It needs no roll.
@@ -166,7 +166,7 @@ func propose(tx *store.Tables, p *Poll, g *client.Genesis, account ed25519.Priva
 	}
 	registrar := deriveRegistrar(account, p.ID, in.roll)
 	spec, err := requestFor(p, g, in, keyfile.Public(registrar))
-	return &proposal{spec: spec, details: p.Plan.Details(), voters: in.roll, registrar: registrar, warnings: in.Warnings}, err
+	return &proposal{spec: spec, details: p.Plan.Details(spec), voters: in.roll, registrar: registrar, warnings: in.Warnings}, err
 }
 
 // proposalFor is for a draft with either kind of roll.

@@ -1,27 +1,22 @@
-// Turns questions as an organiser writes them into those of a request, and their details. The defaults are the command's.
+// Turns questions as an organiser writes them into those of a request. The defaults are the command's.
 
-import { toBase64, utf8 } from "./bytes.js";
 import { motionOptions } from "./count/sides.js";
-import { sha256 } from "./crypto/chain.js";
 import { kinds } from "./crypto/question.js";
-import { encode } from "./log/encode.js";
 import { parseShare } from "./numbers.js";
 import { q } from "./prover/field.js";
 
 /** @import { Asked, Option } from "./organiser.js" */
 
-const [largestDetails, longestDescription, longestLink] = [1 << 20, 4096, 1024];
-
 /** @type {(option: string | Option) => Option} */
 function optionOf(option) {
   if (typeof option === "string") return { text: option };
-  const { text, description, link, cost, category, ...rest } = option;
-  if (!text || Object.keys(rest).length > 0) throw new TypeError(`an option has a text, and any of description, link, cost and category; not ${JSON.stringify(Object.keys(option))}`);
-  return { text, description: description ?? undefined, link: link ?? undefined, cost, category: category ?? undefined }; // as a database gives them, they may be null
+  const { text, description, link, picture, cost, category, ...rest } = option;
+  if (!text || Object.keys(rest).length > 0) throw new TypeError(`an option has a text, and any of description, link, picture, cost and category; not ${JSON.stringify(Object.keys(option))}`);
+  return { text, description: description ?? undefined, link: link ?? undefined, picture: picture ?? undefined, cost, category: category ?? undefined }; // as a database gives them, they may be null
 }
 
 /** @type {(question: Asked) => Option[]} */
-function optionsOf(question) {
+export function optionsOf(question) {
   const listed = (question.options ?? []).map(optionOf);
   const worded = [question.for, question.against, question.abstain].map((side) => (side ? optionOf(side) : undefined));
   if (question.kind !== "motion") {
@@ -85,22 +80,4 @@ export function requestedQuestion(question) {
     majority: majority === undefined ? undefined : parseShare(majority),
     rule: rule === "meek" ? "Meek" : undefined,
   };
-}
-
-/**
- * Returns the options' descriptions and links in base64, with the fields that name them in a request; or nothing.
- * @param {Asked[]} questions
- */
-export function detailsFor(questions) {
-  const options = questions.flatMap((asked, question) => optionsOf(asked).flatMap(({ text, description = "", link = "", category = "" }, option) => {
-    // Only a pick's record has categories.
-    description = ((asked.kind ?? "pick") === "pick" ? description : `${category}\n${description}`).trim();
-    if (utf8(description).length > longestDescription) throw new RangeError(`the description of "${text}" has over ${longestDescription} bytes`);
-    if (link && !(/^https?:\/\/[^\s/?#]\S*$/.test(link) && utf8(link).length <= longestLink)) throw new RangeError(`the link of "${text}" must be a web address of at most ${longestLink} bytes`);
-    return description || link ? { question, option, description, link } : [];
-  }));
-  if (options.length === 0) return undefined;
-  const bytes = encode("Details", { options });
-  if (bytes.length > largestDetails) throw new RangeError(`the options' descriptions and links take ${bytes.length} bytes, and the limit is ${largestDetails}`);
-  return { attachment: toBase64(bytes), fields: { detailsHash: toBase64(sha256(bytes)), detailsSize: bytes.length } };
 }

@@ -103,6 +103,12 @@ export interface Plan {
   description?: string;
   organiser?: string;
   contact?: string;
+  /** That of the poll's texts, such as "en". Translations need it. */
+  language?: string;
+  /** Up to 16, by a tag such as "fr" or "pt-BR", and then by the poll's own text: `{ fr: { President: "Présidence" } }`. What one lacks is shown as it is. */
+  translations?: Record<string, Record<string, string>>;
+  /** Like an option's picture. */
+  logo?: Uint8Array;
   /** At most one may be of the kind stv, and the poll then has no weights or groups. */
   questions: Asked[];
   /** With less weight, the counts are published and nobody wins. It is a number, or a share of the roll such as "50%" or "2/3". A share of a weighted roll needs voters. */
@@ -178,6 +184,8 @@ export interface Option {
   /** Up to 4,096 bytes. */
   description?: string;
   link?: string;
+  /** A PNG or a JPEG of at most 128 KiB. It is published as it is, with any metadata. */
+  picture?: Uint8Array;
   cost?: number | string;
   category?: string;
 }

@@ -1,6 +1,6 @@
 // Creates polls and issues passes. organiser.d.ts documents it. A voter's page needs none of this.
 
-import { detailsFor, requestedQuestion } from "./asking.js";
+import { requestedQuestion } from "./asking.js";
 import { concat, equal, fromBase64, fromHex, toBase64, toHex, utf8 } from "./bytes.js";
 import { Receiver } from "./callback.js";
 import { deriveRegistrar, newNonce } from "./crypto/registrar.js";
@@ -14,6 +14,7 @@ import { readBest } from "./net/witnesses.js";
 import { checkClock, isSignedByQuorum, openWrite, settleWrite, signWrite, writeLifetimeMs } from "./net/write.js";
 import { closeNow, defaultLatestClose, extend } from "./organising/closing.js";
 import { committeesFrom, defaultDecryptWindowMs, provesNoLarger } from "./organising/committee.js";
+import { detailsFor } from "./organising/details.js";
 import { issuerOf } from "./organising/issuer.js";
 import { endOf, openPollsOf, pollsOf, statusOf, watch } from "./organising/progress.js";
 import { RollBook } from "./organising/rollbook.js";
@@ -154,8 +155,9 @@ class Organiser {
     }
     const nonce = newNonce(this.#secret);
     const registrar = toHex(getPublicKey(ofRoll ?? deriveRegistrar(this.#secret, nonce)));
-    const signed = signWrite(this.#secret, evidence.id, { request: { ...this.#specOf(plan, settings), registrar } }, nonce, ofRoll);
-    return JSON.stringify({ ...signed, savedAttachment: detailsFor(plan.questions)?.attachment });
+    const spec = this.#specOf(plan, settings);
+    const signed = signWrite(this.#secret, evidence.id, { request: { ...spec, registrar } }, nonce, ofRoll);
+    return JSON.stringify({ ...signed, savedAttachment: detailsFor(plan, spec)?.attachment });
   }
 
   async submitPoll(request, options) {
@@ -241,7 +243,7 @@ class Organiser {
     return new StandingRoll({ book, registrar, networkId: evidence.id, sites: () => urlsOf(this.#latest.settings), openPolls, ...requesting });
   }
 
-  #specOf({ votesMayShow, tieBreak, spare, ...written }, settings) {
+  #specOf({ votesMayShow, tieBreak, spare, language, translations, logo, ...written }, settings) {
     if (tieBreak !== undefined && tieBreak !== "lot") throw new TypeError('tieBreak can only be "lot"');
     if (written.locked || written.lockKey) throw new TypeError("this module cannot lock a result; use the command, the console or the Go library");
     const plan = withDefaults(written, settings, spare);
@@ -251,7 +253,8 @@ class Organiser {
     const expected = written.maxVoters ?? spec.rollSize;
     if (Number(spec.minBallots) > Number(expected)) throw new RangeError(`the poll could only fail: it needs ${spec.minBallots} ballots (minBallots), and expects at most ${expected} voters`);
     const ofRoll = spec.roll ? { rollSize: 0 } : { registrar: this.#key };
-    return { ...asVersion3(spec), questions: plan.questions.map(requestedQuestion), ...detailsFor(plan.questions)?.fields, ...ofRoll };
+    const request = { ...asVersion3(spec), questions: plan.questions.map(requestedQuestion), ...ofRoll };
+    return { ...request, ...detailsFor({ ...plan, language, translations, logo }, request)?.fields };
   }
 
   async #request(call, id) {

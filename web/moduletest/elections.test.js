@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { detailsFor, requestedQuestion } from "../module/asking.js";
+import { requestedQuestion } from "../module/asking.js";
+import { detailsFor } from "../module/organising/details.js";
 import { decide } from "../module/count/decide.js";
 import { blobFrom } from "../module/net/blobs.js";
 import { q } from "../module/prover/field.js";
@@ -45,7 +46,7 @@ test("a signal stops a long count", async () => {
 });
 
 test("a file that the log does not name is a false answer", async () => {
-  const { attachment, fields } = detailsFor([{ options: [{ text: "A", description: "True" }] }]);
+  const { attachment, fields } = detailsFor({ questions: [{ options: [{ text: "A", description: "True" }] }] });
   await blobFrom(async () => ({ blobs: [attachment] }), fields.detailsHash);
   for (const answer of [{}, { blobs: ["AAAA"] }]) await assert.rejects(blobFrom(async () => answer, fields.detailsHash), { reason: "FalseAnswer" });
 });
@@ -66,7 +67,7 @@ test("a plan that would lose something is refused", () => {
   assert.throws(() => requestedQuestion({ options: ["A", "A"], seats: 1 }), /the same/);
   assert.throws(() => requestedQuestion({ options: ["A"], categories: { Parks: { max: 1 } } }), /Parks/);
   assert.throws(() => requestedQuestion({ kind: "motion", majority: "3/2" }), /share/);
-  assert.throws(() => detailsFor([{ options: [{ text: "A", link: "example.org" }] }]), /web address/);
+  assert.throws(() => detailsFor({ questions: [{ options: [{ text: "A", link: "example.org" }] }] }), /web address/);
 });
 
 const funded = (funds, costs, totals) => decide(questionsOf({ questions: [{ options: costs.map((_, i) => `${i}`), funds, costs }] })[0], { totals }, { stands: true });

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { detailsFor } from "../module/asking.js";
+import { detailsFor } from "../module/organising/details.js";
 import { toHex } from "../module/bytes.js";
 import { getPublicKey } from "../module/crypto/signature.js";
 import { issuerOf } from "../module/organising/issuer.js";
@@ -45,7 +45,7 @@ test("a second unsettled change does not hide the first", async () => {
 });
 
 test("null is no description", () => {
-  for (const kind of ["pick", "ranking"]) assert.equal(detailsFor([{ kind, options: [{ text: "A", description: null, link: null, category: null }] }]), undefined);
+  for (const kind of ["pick", "ranking"]) assert.equal(detailsFor({ questions: [{ kind, options: [{ text: "A", description: null, link: null, category: null }] }] }), undefined);
 });
 
 test("no link is heavier than an open poll was told of", async () => {

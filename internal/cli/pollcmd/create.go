@@ -58,7 +58,7 @@ Flags describe a poll of one question. A YAML file can hold several, under
 "questions", each with text, and as its kind needs: description, kind, options, min,
 max, score, labels, optional, variance, ties, seats, rule, majority, points, max-cost,
 categories and funds. An option is its text, or a map of text and any of description,
-link, cost and category. The file's other keys are named like the flags, which
+link, picture, cost and category. The file's other keys are named like the flags, which
 outrank them.
 
 If the roll has group columns, results are given for each of their groups too.
@@ -174,12 +174,12 @@ func (cr *creation) sign(ctx context.Context, s *command.Session, c *client.Clie
 		if spec.RollRevision, err = cr.standing.MarkLeavers(ctx, cr.standing.ID, spec.RollRevision); err != nil {
 			return nil, command.WithHint(cr.standing.explain(err), "no poll was paid for; run this command again")
 		}
-		return organising.New(c).SignOnRoll(ctx, key, cr.standing.Registrar(), spec, cr.plan.Details(), nonce)
+		return organising.New(c).SignOnRoll(ctx, key, cr.standing.Registrar(), spec, cr.plan.Details(spec), nonce)
 	}
 	registrar := cr.issuer.newRegistrar(nonce)
 	spec.Registrar = keyfile.Public(registrar)
 	spec.ListDigest = rollchange.FirstListDigest(cr.issuer.key, registrar, nonce, list.Roll)
-	return organising.New(c).SignDescribed(ctx, key, spec, cr.plan.Details(), nonce)
+	return organising.New(c).SignDescribed(ctx, key, spec, cr.plan.Details(spec), nonce)
 }
 
 // deliver writes a paid poll's files, and waits until it is open. The payment

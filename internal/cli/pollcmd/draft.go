@@ -148,7 +148,7 @@ func readDraft(path string) (*api.JobSpec, *api.Details, error) {
 	if err := plan.CheckSize("standard", spec); err != nil {
 		return nil, nil, command.UsageError{Err: err}
 	}
-	return spec, draft.Details(), nil
+	return spec, draft.Details(spec), nil
 }
 
 // previewHandler shows the draft at one path only, since other users and other sites can reach this port.

@@ -135,7 +135,10 @@ func (ec *electionCreation) draft(ctx context.Context, s *command.Session, now t
 		}
 	}
 	d, err := ec.plan.Draft(whole, columns.Groups, now)
-	return d, ec.file.explain(err)
+	if err != nil {
+		return nil, ec.file.explain(err)
+	}
+	return d, checkElectionPhrases(ec.plan, d)
 }
 
 func (ec *electionCreation) quote(ctx context.Context, s *command.Session, d *election.Draft) (v electionQuoteView, quotes election.Quotes, err error) {
@@ -264,7 +267,7 @@ func (ec *electionCreation) provideRoll(ctx context.Context, s *command.Session,
 
 func (ec *electionCreation) payForRoll(ctx context.Context, s *command.Session, saved *paying.Launch) (uint64, error) {
 	shared := ec.file.Poll
-	ec.written = plan.Poll{Title: shared.Title, Organiser: shared.Organiser, Contact: shared.Contact, VotesMayShow: shared.VotesMayShow}
+	ec.written = plan.Poll{Title: shared.Title, Organiser: shared.Organiser, Contact: shared.Contact, Language: shared.Language, Translations: shared.Translations, VotesMayShow: shared.VotesMayShow}
 	return payment.Once(ctx, saved.Roll(), paying.Settle(s, ec.client), func() ([]byte, error) {
 		if err := ec.check(ctx, s, saved); err != nil {
 			return nil, err

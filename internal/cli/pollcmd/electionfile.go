@@ -51,6 +51,9 @@ func (f *electionFile) load(path string, flags *pflag.FlagSet) (*plan.Election, 
 	case f.RollID != 0 && (f.RoundWeights > 0 || f.WeightDecimals.Given || (f.WeightColumn != "" && f.WeightColumn != roll.None)):
 		return nil, command.Usagef("%s: a standing roll has its weights already; give only weight-column: none, to count each member once", path)
 	}
+	if err := readPictures(&f.Poll, path); err != nil {
+		return nil, err
+	}
 	shared := plan.Contest{Poll: f.Poll, GroupColumns: f.GroupColumns}
 	if f.GivenSpare.Given {
 		shared.Spare = &f.GivenSpare.Number
@@ -63,6 +66,9 @@ func (f *electionFile) load(path string, flags *pflag.FlagSet) (*plan.Election, 
 		contest, err := written.In(shared)
 		if err != nil {
 			return nil, f.explain(err)
+		}
+		if err := readPictures(&contest.Poll, path); err != nil {
+			return nil, err
 		}
 		e.Contests = append(e.Contests, contest)
 	}

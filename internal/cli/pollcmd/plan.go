@@ -20,6 +20,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/command"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 )
 
@@ -123,7 +124,12 @@ func underFlags(flags *pflag.FlagSet, load func() error) error {
 	return nil
 }
 
-func (p *pollFlags) load(path string) error { return loadInto(p, p, path, "poll") }
+func (p *pollFlags) load(path string) error {
+	if err := loadInto(p, p, path, "poll"); err != nil {
+		return err
+	}
+	return readPictures(&p.Poll, path)
+}
 
 // loadInto reads the file of a poll or of an election, which is what has p.
 func loadInto[File any](file *File, p *pollFlags, path, kind string) error {
@@ -273,7 +279,7 @@ var restOfAText = regexp.MustCompile(`^#+[^\s#]`)
 
 // checkNotCut refuses a text for voters that YAML has cut at a # or a comma. The node is the value of key.
 func checkNotCut(node *yaml.Node, key string) error {
-	isShown := slices.Contains(shownKeys, key) || key == "options" || key == "labels"
+	isShown := slices.Contains(shownKeys, key) || key == "options" || key == "labels" || key == "translations"
 	if isShown && node.Kind == yaml.ScalarNode && node.Style == 0 && restOfAText.MatchString(node.LineComment) {
 		return fmt.Errorf("line %d: %q would be left out as a comment; put the whole text in quotes, or a space after the # of a comment", node.Line, node.LineComment)
 	}
@@ -282,8 +288,12 @@ func checkNotCut(node *yaml.Node, key string) error {
 			return err
 		}
 	}
+	isPhrasebook := key == "translations" // all of whose keys and values are texts
 	for i, child := range node.Content {
-		if node.Kind == yaml.MappingNode && i%2 == 0 {
+		if isPhrasebook && child.ShortTag() == "!!null" && node.Style == yaml.FlowStyle {
+			return fmt.Errorf("line %d: a text has no translation; put one that has a comma in quotes", child.Line)
+		}
+		if node.Kind == yaml.MappingNode && i%2 == 0 && !isPhrasebook {
 			key = child.Value
 		}
 		if err := checkNotCut(child, key); err != nil {
@@ -396,5 +406,5 @@ func (p *pollFlags) specBy(build func() (*api.JobSpec, error)) (*api.JobSpec, er
 	case spec.MaxVoters == 0:
 		return nil, command.Usagef("the poll has no voters: give --voters or --roll")
 	}
-	return spec, nil
+	return spec, checkPhrases(p.Translations, organising.Texts(spec, p.Details(spec), nil))
 }

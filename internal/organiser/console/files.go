@@ -38,7 +38,7 @@ func (c *Console) preview(w http.ResponseWriter, r call) error {
 	if err != nil {
 		return err
 	}
-	details, err := r.desk.Details(r.poll)
+	details, err := r.desk.Details(r.poll, spec)
 	if err == nil {
 		web.ServePreview(w, r.Request, spec, details)
 	}

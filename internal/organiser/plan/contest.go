@@ -106,9 +106,11 @@ func (w WrittenContest) In(election Contest) (Contest, error) {
 	if c.Poll.Title, c.Poll.Description, c.Poll.Questions, c.For = "", "", nil, nil; c.Spare != nil {
 		c.Spare = new(*c.Spare) // which the decoder would write through
 	}
+	c.Poll.Translations = nil // likewise
 	if err := w.node.Decode(&keys); err != nil {
 		return Contest{}, err
 	}
+	c.Poll.Translations = joined(election.Poll.Translations, c.Poll.Translations)
 	if c.Line = w.node.Line; w.question != nil {
 		q := *w.question
 		if q.Text == "" {

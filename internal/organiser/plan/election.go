@@ -55,7 +55,7 @@ func (e *Election) Columns() (columns []string, namedBy []*Contest) {
 }
 
 func indexOfColumn(columns []string, name string) int {
-	return slices.IndexFunc(columns, func(column string) bool { return strings.EqualFold(asSeen(column), asSeen(name)) })
+	return slices.IndexFunc(columns, func(column string) bool { return strings.EqualFold(organising.AsSeen(column), organising.AsSeen(name)) })
 }
 
 // Draft returns the contests' requests, with their times counted from now. Columns has the heading of each of the roll's breakdowns, if that is known.
@@ -75,14 +75,14 @@ func (e *Election) Draft(whole Electorate, columns []string, now time.Time) (*el
 	}
 	titles := map[string]bool{}
 	for i, c := range e.Contests {
-		r, err := c.request(whole, columns, now)
-		if title := asSeen(r.Spec.GetTitle()); err == nil && (title == "" || titles[title]) {
+		r, err := c.request(whole, columns, now, &api.Election{Title: d.Title, Description: d.Description})
+		if title := organising.AsSeen(r.Spec.GetTitle()); err == nil && (title == "" || titles[title]) {
 			err = errors.New("each contest needs a title of its own")
 		}
 		if err != nil {
 			return nil, ContestError{&e.Contests[i], err}
 		}
-		d.Requests, titles[asSeen(r.Spec.Title)] = append(d.Requests, r), true
+		d.Requests, titles[organising.AsSeen(r.Spec.Title)] = append(d.Requests, r), true
 	}
 	d.LeftOut = leftOut(d.Requests, whole, columns)
 	return d, nil
@@ -110,7 +110,7 @@ func leftOut(requests []election.Request, whole Electorate, columns []string) (w
 	return warnings
 }
 
-func (c Contest) request(whole Electorate, columns []string, now time.Time) (r election.Request, err error) {
+func (c Contest) request(whole Electorate, columns []string, now time.Time, in *api.Election) (r election.Request, err error) {
 	p, breakdowns := c.Poll, whole.Roll.Breakdowns
 	p.Spare, p.Unweighted, p.now = c.Spare, c.WeightColumn == roll.None, now
 	if c.WeightColumn != "" && !p.Unweighted {
@@ -128,11 +128,10 @@ func (c Contest) request(whole Electorate, columns []string, now time.Time) (r e
 	if own.Crowds = roll.Admitted(whole.Crowds, &api.JobSpec{Breakdowns: breakdowns, Electorate: &api.Electorate{Limits: limits}}); len(own.Crowds) == 0 {
 		return r, errors.New("nobody on the roll may vote in it")
 	}
-	r.Voters, r.Details = own.Crowds.Size(), p.Details()
 	if r.Spec, err = p.specOn(own, used); err != nil {
 		return r, err
 	}
-	if limits != nil {
+	if r.Voters, r.Details = own.Crowds.Size(), p.detailsIn(r.Spec, in); limits != nil {
 		r.Spec.Electorate = &api.Electorate{Limits: limits, Size: r.Voters.Voters}
 	}
 	return r, p.CheckWeightsOn(own)

@@ -6,16 +6,17 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/organiser/picture"
 )
 
 // An Option is written as its text alone, or as a map.
 type Option struct {
-	Text        string `yaml:"text" json:"text"`
-	Description string `yaml:"description,omitempty" json:"description,omitempty"`
-	Link        string `yaml:"link,omitempty" json:"link,omitempty"`
+	Text        string      `yaml:"text" json:"text"`
+	Description string      `yaml:"description,omitempty" json:"description,omitempty"`
+	Link        string      `yaml:"link,omitempty" json:"link,omitempty"`
+	Picture     picture.URL `yaml:"picture,omitempty" json:"picture,omitempty"`
 	// Cost is nil if unset, which is not the same as free.
 	Cost     *uint64 `yaml:"cost,omitempty" json:"cost,omitempty"`
 	Category string  `yaml:"category,omitempty" json:"category,omitempty"`
@@ -112,21 +113,4 @@ func categoryOf(q *api.Question, name string) *api.Question_Category {
 		}
 	}
 	return nil
-}
-
-// Details returns what the options have that does not travel with the poll's record.
-func (p *Poll) Details() *api.Details {
-	details := new(api.Details)
-	for i, q := range p.Questions {
-		options, _ := q.options() // Questions gives the error
-		for j, o := range options {
-			if q.kind() != "pick" { // whose record alone has categories
-				o.Description = o.Category + "\n" + o.Description
-			}
-			if description := strings.TrimSpace(o.Description); description != "" || o.Link != "" {
-				details.Options = append(details.Options, &api.Details_Option{Question: uint32(i), Option: uint32(j), Description: description, Link: o.Link})
-			}
-		}
-	}
-	return details
 }

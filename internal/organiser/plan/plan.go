@@ -15,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/organiser/picture"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
@@ -28,6 +29,10 @@ type Poll struct {
 	Shuffle     bool       `yaml:"shuffle,omitempty" json:"shuffle"`
 	Unlisted    bool       `yaml:"unlisted,omitempty" json:"unlisted"`
 	Questions   []Question `yaml:"questions,omitempty" json:"questions"`
+	// Language is that of its texts, such as en or fr-CA. Translations need it.
+	Language     string                `yaml:"language,omitempty" json:"language,omitempty"`
+	Translations organising.Phrasebook `yaml:"translations,omitempty" json:"translations,omitempty"`
+	Logo         picture.URL           `yaml:"logo,omitempty" json:"logo,omitempty"`
 	// Closes is for [ParseTime].
 	Closes   string `yaml:"closes,omitempty" json:"closes"`
 	Schedule `yaml:",inline"`
@@ -86,10 +91,10 @@ func (p *Poll) Spec(voters roll.Roll, form roll.Form, registrar []byte) (*api.Jo
 	}
 	spec.Registrar = registrar
 	form.Describe(spec, voters)
-	return spec, checkRanked(spec, size)
+	return spec, cmp.Or(p.describe(spec), checkRanked(spec, size))
 }
 
-// sized returns all of a request but its registrar and its groups.
+// sized returns all of a request but its registrar, its groups and its details.
 func (p *Poll) sized(size organising.Size, spare uint32, decimals count.Decimals) (*api.JobSpec, error) {
 	questions, err := Questions(p.Questions)
 	switch {
@@ -137,9 +142,6 @@ func (p *Poll) sized(size organising.Size, spare uint32, decimals count.Decimals
 		return nil, err
 	}
 	if spec.Quorum, err = p.quorum(size.Weight, decimals); err != nil {
-		return nil, err
-	}
-	if _, err := organising.Describe(spec, p.Details()); err != nil {
 		return nil, err
 	}
 	return spec, nil

@@ -7,11 +7,10 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/text/unicode/norm"
-
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -153,23 +152,20 @@ func checkChoice(q *api.Question) error {
 	if q.Kind == api.Question_KIND_UNSPECIFIED && len(q.Options) == 1 && q.Min == 1 && !q.Optional {
 		return fmt.Errorf("leaves no choice but %q: give each option separately, or a min of 0", q.Options[0])
 	}
-	if blank := slices.IndexFunc(q.Options, func(option string) bool { return asSeen(option) == "" }); blank >= 0 && len(q.Options) > 1 {
+	if blank := slices.IndexFunc(q.Options, func(option string) bool { return organising.AsSeen(option) == "" }); blank >= 0 && len(q.Options) > 1 {
 		return fmt.Errorf("needs a text for option %d", blank+1)
 	}
 	for what, names := range map[string][]string{"option": q.Options, "label": q.Labels} {
 		seen := map[string]bool{}
 		for _, name := range names {
-			if name != "" && seen[asSeen(name)] {
+			if name != "" && seen[organising.AsSeen(name)] {
 				return fmt.Errorf("has the %s %q twice", what, name)
 			}
-			seen[asSeen(name)] = true
+			seen[organising.AsSeen(name)] = true
 		}
 	}
 	return nil
 }
-
-// asSeen is the same for texts that a voter cannot tell apart by their spaces or their Unicode form.
-func asSeen(text string) string { return norm.NFC.String(strings.Join(strings.Fields(text), " ")) }
 
 // unfolded drops the line end that YAML puts after a folded text.
 func unfolded(text string) string { return strings.TrimRight(text, "\n") }

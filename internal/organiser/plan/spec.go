@@ -2,7 +2,9 @@ package plan
 
 import (
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -13,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/sortition"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/organiser/picture"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
@@ -22,7 +25,7 @@ func Copy(spec *api.JobSpec, details *api.Details, closes string) Poll {
 	p := Poll{
 		Title: spec.GetTitle(), Description: spec.GetDescription(), Organiser: spec.GetOrganiser(), Contact: spec.GetContact(),
 		Shuffle: spec.GetShuffle(), Unlisted: spec.GetUnlisted(), Closes: closes, Committee: spec.GetCommittee(), Changes: spec.GetChanges(),
-		Locked: spec.Locked(),
+		Locked: spec.Locked(), Language: details.GetLanguage(), Logo: picture.URLOf(details.GetLogo()),
 	}
 	if spec.GetThreshold() != organising.Majority(p.Committee) {
 		p.Threshold = spec.GetThreshold()
@@ -48,6 +51,11 @@ func Copy(spec *api.JobSpec, details *api.Details, closes string) Poll {
 	for _, q := range Written(spec, details) {
 		p.Questions = append(p.Questions, q.withNamedSides())
 	}
+	p.Translations = organising.PhrasebookOf(spec, details)
+	kept := organising.Texts(&api.JobSpec{Title: p.Title, Description: p.Description, Organiser: p.Organiser, Questions: spec.GetQuestions()}, details, nil)
+	for _, phrases := range p.Translations { // a copy has neither its groups nor its election
+		maps.DeleteFunc(phrases, func(own, _ string) bool { return !slices.Contains(kept, own) })
+	}
 	return p
 }
 
@@ -58,7 +66,7 @@ func Written(spec *api.JobSpec, details *api.Details) (questions []Question) {
 	}
 	for _, detail := range details.GetOptions() {
 		option := &questions[detail.Question].Options[detail.Option]
-		option.Description, option.Link = detail.Description, detail.Link
+		option.Description, option.Link, option.Picture = detail.Description, detail.Link, picture.URLOf(detail.Picture)
 	}
 	return questions
 }

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -46,7 +47,7 @@ func (p *Poll) specOn(e Electorate, used []uint32) (*api.JobSpec, error) {
 	if spec.UsedBreakdowns = used; used == nil {
 		spec.GroupMinimum, spec.CellMinimum = 0, 0
 	}
-	return spec, checkRanked(spec, size)
+	return spec, cmp.Or(p.describe(spec), checkRanked(spec, size))
 }
 
 // CheckWeightsOn is [Poll.CheckWeights] for a standing roll.

@@ -14,7 +14,12 @@ import (
 // Describe names options' descriptions and links in a spec that has its questions. It returns
 // them encoded, for [Client.RequestWithDetails] or [Client.Attach]. Call it before the quote.
 func Describe(spec *api.JobSpec, details *api.Details) ([]byte, error) {
-	return records.Describe(spec, details)
+	filled := withBreakdowns(spec)
+	encoded, err := records.Describe(filled, details)
+	if spec.DetailsHash, spec.DetailsSize = filled.DetailsHash, filled.DetailsSize; err != nil {
+		return nil, err
+	}
+	return encoded, checkOptionsDiffer(filled, details)
 }
 
 // Attach returns a signed request with its details, if it names any, to be saved and settled as one.
