@@ -121,12 +121,12 @@ func playCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "play FOLDER --part I/N --start TIME --history FILE",
 		Short: "Run one machine's share of the voters against a prepared network",
-		Long: `Run one machine's share of the voters against a prepared network, and audit its
-share of the polls. Part 0 also requests them, observes their results and questions
-the replicas.`,
+		Long: `Run one machine's share of the voters against a prepared network, and observe and
+audit its share of the polls. Part 0 also requests them, and questions the replicas.`,
 		Args: cobra.ExactArgs(1),
 	}
 	cmd.Flags().StringVar(&partText, "part", "0/1", "this machine's part `I/N` of the voters, with I from 0 to N-1")
+	s.addAdmin(cmd)
 	cmd.Flags().IntVar(&s.Audits, "audits", 0, "audit only so many `polls` in all, drawn at random; give every part the same")
 	return asPart(cmd, &s, func(args []string, start time.Time, options lab.Options) error {
 		var part, parts int

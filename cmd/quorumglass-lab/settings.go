@@ -35,6 +35,7 @@ func (s *settings) addFounding(cmd *cobra.Command) {
 	s.addBinary(cmd)
 	cmd.Flags().Uint64Var(&s.seed, "seed", 0, "use this seed in place of the workload's")
 	cmd.Flags().Float64Var(&s.bestRate, "best-rate", 0, "size the workload's loads by so many `receipts` a second, as its ramp gave on these cores")
+	cmd.Flags().StringSliceVar(&s.FoundFlags, "found-flags", nil, "further `flags` for founding, such as --capacity=40000,--doubling-polls=500; the lab's own relax prices and admission")
 	cmd.Flags().DurationVar(&s.Retention, "retention", 0, "how long the network keeps ballots and proofs, if not its default")
 }
 
@@ -46,13 +47,17 @@ func (s *settings) addBinary(cmd *cobra.Command) {
 func (s *settings) addNodes(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&s.Dir, "dir", "", "keep the nodes' data under this `folder`, and not in the temporary one")
-	// Shows where a run's time goes. Off, because it needs fixed ports. Turn it on to take a profile. Not
-	// measured, and no journal entry.
-	flags.IntVar(&s.admin, "admin", 0, "serve profiles on loopback: the lab's at this `port`, replica N's at port+N, operator N's (up to 5) at port+10+N, gateway N's at port+20+N, box N's at port+40+N")
+	s.addAdmin(cmd)
 	s.nodeFlags = map[devnet.Kind]*string{}
 	for _, kind := range []devnet.Kind{devnet.Ledger, devnet.Box, devnet.Gateway, devnet.Operator} {
 		s.nodeFlags[kind] = flags.String(string(kind)+"-flags", "", fmt.Sprintf("further `flags` for every %s", kind))
 	}
+}
+
+func (s *settings) addAdmin(cmd *cobra.Command) {
+	// Shows where a run's time goes. Off, because it needs fixed ports. Turn it on to take a profile. Not
+	// measured, and no journal entry.
+	cmd.Flags().IntVar(&s.admin, "admin", 0, "serve profiles on loopback: the lab's at this `port`, replica N's at port+N, operator N's (up to 5) at port+10+N, gateway N's at port+20+N, box N's at port+40+N")
 }
 
 func (s *settings) workload(cmd *cobra.Command, path string) (*workload.Workload, error) {

@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	callsAtOnce = 32
+	// Of small calls, which are mostly a round trip, more go at once.
+	callsAtOnce, smallCallsAtOnce = 32, 256
 	// A small poll's audit is mostly round trips, so many go at once. One of largePoll voters can fill a link.
 	auditsAtOnce, largeAuditsAtOnce, largePoll = 32, 8, 1000
 	// answerWithin bounds each round of questions to the healed network.
@@ -111,7 +112,7 @@ func (p *player) askReplicas(ctx context.Context, polls []*plan.Poll, round int)
 	var replicas sync.WaitGroup
 	for i, replica := range p.network.Ledgers {
 		replicas.Go(func() {
-			forEach(polls, callsAtOnce, func(poll *plan.Poll) {
+			forEach(polls, smallCallsAtOnce, func(poll *plan.Poll) {
 				if job := p.askReplica(hedge.Pin(ctx, i), poll); job != nil {
 					p.sighted(history.Sighting{Poll: poll.Index, Source: replica.Name, Round: round}, job)
 					answered.Store(true)

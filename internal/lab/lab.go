@@ -2,8 +2,8 @@
 // a history for package check to judge.
 //
 // A run has two kinds of work. A site keeps some of the nodes, and strikes and
-// measures them. A player is some of the voters; each audits some polls, and player 0 is
-// also the requester and the observer. [Run] does all of it on one machine, and [Prepare],
+// measures them. A player is some of the voters; each observes and audits some polls,
+// and player 0 is also the requester. [Run] does all of it on one machine, and [Prepare],
 // [Host] and [Play] spread it over many.
 package lab
 
@@ -32,6 +32,8 @@ type Options struct {
 	KeepLogs string
 	// Retention, if set, replaces the network's default.
 	Retention time.Duration
+	// FoundFlags are further flags for founding the network. They outrank the lab's own.
+	FoundFlags []string
 	// Flags, if set, returns further flags for a node.
 	Flags func(*devnet.Node) []string
 	// RealLatency leaves the workload's round trip to the real network.

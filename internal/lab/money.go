@@ -47,7 +47,7 @@ func (s *session) feeOf(poll *plan.Poll) uint64 {
 // fund gives each requester enough to be charged many times over, and notes all balances.
 func (p *player) fund(ctx context.Context) (err error) {
 	group, transfers := errgroup.WithContext(ctx)
-	group.SetLimit(callsAtOnce)
+	group.SetLimit(smallCallsAtOnce)
 	for _, poll := range p.plan.Polls {
 		amount := devnet.TreasuryFunds / 2 / uint64(len(p.plan.Polls))
 		group.Go(func() error {
@@ -83,7 +83,7 @@ func (p *player) balances(ctx context.Context) (*history.Balances, error) {
 
 func (p *player) readAccounts(ctx context.Context, keys []string, into *history.Balances) (failure error) {
 	var mu sync.Mutex
-	forEach(keys, 8*callsAtOnce, func(key string) {
+	forEach(keys, smallCallsAtOnce, func(key string) {
 		balance, err := p.client.Balance(ctx, []byte(key))
 		mu.Lock()
 		defer mu.Unlock()

@@ -15,8 +15,8 @@ const (
 	overtime = 5.0
 	// recovery is how long the healed network has to end its polls and answer its voters.
 	recovery = 60.0
-	// settle is how long a machine without voters lets the others' observer finish.
-	settle = 3.0
+	// A machine lets the others' observers finish for settle, and settlePerPoll for each poll.
+	settle, settlePerPoll = 3.0, 0.001
 
 	progressEvery = 10.0
 )
@@ -28,7 +28,11 @@ func (s *session) play(ctx context.Context, p *player) error {
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer cancel()
-	background.Go(func() { s.track(ctx, p != nil && p.leads()) })
+	// A watch of every poll from each of a hundred machines would be much of the replicas' load.
+	tracks := p != nil || s.plan.StrikesFollowPolls()
+	if tracks {
+		background.Go(func() { s.track(ctx, p != nil && p.leads()) })
+	}
 
 	// The workload is played until it is over or overdue, and then the faults end.
 	playing, giveUp := context.WithDeadline(ctx, s.log.Time(s.plan.LastDeadline()+overtime+recovery))
@@ -41,11 +45,16 @@ func (s *session) play(ctx context.Context, p *player) error {
 		if p != nil {
 			p.play(playing)
 		}
-		if p == nil || !p.leads() {
+		if p == nil {
 			s.awaitAllFinal(measured)
 		}
+		if p == nil || p.parts > 1 {
+			s.log.Sleep(measured, s.log.Now()+settle+settlePerPoll*float64(len(s.plan.Polls)))
+		}
 	})
-	background.Go(func() { s.showProgress(measured) })
+	if tracks {
+		background.Go(func() { s.showProgress(measured) })
+	}
 
 	site := newSite(s)
 	s.log.Sleep(ctx, -lead.Seconds()/2)
@@ -81,10 +90,13 @@ func (s *session) sighted(sighting history.Sighting, job *api.Job) {
 }
 
 func (s *session) awaitAllFinal(ctx context.Context) {
-	for _, poll := range s.plan.Polls {
-		s.tracker.Await(ctx, poll.Index, api.Stage_STAGE_COMPLETE)
+	for next := s.plan.LastClose(); s.log.Sleep(ctx, next); next = s.log.Now() + sampleEvery.Seconds() {
+		asking, cancel := context.WithTimeout(ctx, askTimeout)
+		status, err := s.direct.Present().Status(asking)
+		if cancel(); err == nil && status.Open && status.OpenJobs == 0 && status.TimeMs >= s.log.Time(s.plan.LastClose()).UnixMilli() {
+			return
+		}
 	}
-	s.log.Sleep(ctx, s.log.Now()+settle)
 }
 
 func (s *session) showProgress(ctx context.Context) {

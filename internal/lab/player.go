@@ -64,8 +64,25 @@ func (s *session) gatewayNames() map[string]string {
 	return names
 }
 
-// leads reports whether this player also requests, observes and examines the polls.
+// leads reports whether this player also requests and examines the polls.
 func (p *player) leads() bool { return p.part == 0 }
+
+// observes deals the jobs out among the players, since no one machine could check 20,000 tallies in time.
+func (p *player) observes(job uint64) bool { return int(job-1)%p.parts == p.part }
+
+// watchedJobs returns the jobs that this player will observe, or nil if it must hear of all.
+func (p *player) watchedJobs() (jobs []uint64) {
+	const mostInAWatch = 4096
+	for job := range uint64(len(p.plan.Polls)) {
+		if p.observes(job + 1) {
+			jobs = append(jobs, job+1)
+		}
+	}
+	if p.parts == 1 || len(jobs) > mostInAWatch {
+		return nil
+	}
+	return jobs
+}
 
 // play returns when every poll has ended and every voter has an answer, or ctx ends.
 func (p *player) play(ctx context.Context) {
@@ -80,30 +97,29 @@ func (p *player) play(ctx context.Context) {
 	go crowd.Run(ctx, stop)
 	defer p.children.run(ctx, p.log)()
 
-	var observer *observing.Observer
 	if p.leads() {
 		p.log.Add(history.Event{Balances: p.balancesBefore})
-		observer = observing.New(p.client).NewObserver()
-		defer observer.Close()
 	}
+	observer := observing.New(p.client).NewObserver(p.watchedJobs()...)
+	defer observer.Close()
 	var people sync.WaitGroup
 	for _, poll := range p.plan.Polls {
 		ctx, abandon := context.WithCancel(ctx)
 		defer abandon()
 		people.Go(func() { p.vote(ctx, crowd, poll) })
-		if p.leads() {
-			people.Go(func() {
-				if p.request(ctx, poll) {
-					people.Go(func() { p.move(ctx, poll) })
-					p.observe(ctx, observer, poll)
-					if p.listsEarly() && p.tracker.Job(poll.Index) != nil {
-						p.listBallots(ctx, poll)
-					}
-				} else {
-					abandon()
+		people.Go(func() {
+			if !p.leads() {
+				p.observe(ctx, observer, poll)
+			} else if p.request(ctx, poll) {
+				people.Go(func() { p.move(ctx, poll) })
+				p.observe(ctx, observer, poll)
+				if p.listsEarly() && p.tracker.Job(poll.Index) != nil {
+					p.listBallots(ctx, poll)
 				}
-			})
-		}
+			} else {
+				abandon()
+			}
+		})
 	}
 	people.Wait()
 }
@@ -205,10 +221,11 @@ func (p *player) move(ctx context.Context, poll *plan.Poll) {
 	}
 }
 
-// observe waits for a poll's end, and verifies it as an outsider would.
+// observe waits for a poll's end. If it falls to this player, it verifies it as an outsider would.
 func (p *player) observe(ctx context.Context, observer *observing.Observer, poll *plan.Poll) {
 	job, err := p.tracker.Await(ctx, poll.Index, api.Stage_STAGE_DRAWING)
-	if err != nil {
+	defer p.tracker.Await(ctx, poll.Index, api.Stage_STAGE_COMPLETE) // so that the watch's last sighting is recorded
+	if err != nil || !p.observes(job.GetId()) {
 		return
 	}
 	result, err := observer.Await(ctx, job.GetId())
@@ -225,7 +242,6 @@ func (p *player) observe(ctx context.Context, observer *observing.Observer, poll
 		}
 	}
 	p.log.Add(history.Event{Tally: &tally})
-	p.tracker.Await(ctx, poll.Index, api.Stage_STAGE_COMPLETE) // so that the watch's last sighting is recorded
 }
 
 func (p *player) vote(ctx context.Context, crowd *voters.Crowd, poll *plan.Poll) {

@@ -178,7 +178,7 @@ func copyNetwork(network *devnet.Network, dir string) error {
 }
 
 // Play runs one part of the voters, from start on, against a prepared network that
-// is running elsewhere. Each audits some polls, and part 0 also requests and observes them.
+// is running elsewhere. Each observes and audits some polls, and part 0 also requests them.
 func Play(ctx context.Context, dir string, part, parts int, start time.Time, options Options) (err error) {
 	if part < 0 || part >= parts {
 		return fmt.Errorf("there is no part %d of %d: they count from 0", part, parts)

@@ -65,7 +65,8 @@ func diskNeed(p *plan.Plan, nodes map[devnet.Kind]int) uint64 {
 	const (
 		// Q boxes keep a ballot whole, and the others its ciphertext.
 		perBallot, perCiphertext = 40 << 10, 16 << 10
-		perSeat                  = 384 << 10 // a dealing and a share, on one replica
+		perSeat                  = 384 << 10 // a dealing and a share, at one box
+		perPoll                  = 256 << 10 // at one replica
 		perReplica               = 256 << 20
 		perOperator              = 256 << 10
 	)
@@ -74,12 +75,12 @@ func diskNeed(p *plan.Plan, nodes map[devnet.Kind]int) uint64 {
 	for _, poll := range p.Polls {
 		ballots, seats = ballots+poll.SubmissionCount(), seats+poll.Group.Committee
 	}
-	perBox := ballots * (n.Quorum()*perBallot + (n.Ledgers-n.Quorum())*perCiphertext) / n.Ledgers / max(1, n.Shards)
+	perBox := (ballots*(n.Quorum()*perBallot+(n.Ledgers-n.Quorum())*perCiphertext)/n.Ledgers + seats*perSeat) / max(1, n.Shards)
 	boxes := nodes[devnet.Box]
 	if n.Shards == 0 {
 		boxes = nodes[devnet.Ledger]
 	}
-	bulk := boxes*perBox + nodes[devnet.Ledger]*seats*perSeat
+	bulk := boxes*perBox + nodes[devnet.Ledger]*len(p.Polls)*perPoll
 	if p.Workload.Profile == "toy" {
 		bulk /= 4
 	}

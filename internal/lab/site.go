@@ -20,7 +20,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/ledger/eras"
 )
 
-const sampleEvery = time.Second
+const sampleEvery, intervalLength = time.Second, 250 * time.Millisecond
 
 // A site strikes and measures one session's processes.
 type site struct {
@@ -123,6 +123,7 @@ func (s *site) run(ctx context.Context) {
 	var injector sync.WaitGroup
 	injector.Go(func() { s.injector.Run(striking) })
 	var following sync.WaitGroup
+	following.Go(func() { s.sampleIntervals(ctx) })
 	for _, node := range s.local {
 		if node.Kind == devnet.Ledger {
 			following.Go(func() { s.follow(ctx, node) })
@@ -182,6 +183,18 @@ func (s *site) sample() {
 	sample := s.meter.Sample()
 	sample.Part, sample.At = s.log.Part, s.log.Now()
 	s.log.Add(history.Event{Sample: &sample})
+}
+
+// sampleIntervals records how the machine's cores are spent, finely enough to divide a close.
+func (s *site) sampleIntervals(ctx context.Context) {
+	s.meter.Interval()
+	for from, more := s.log.Now(), true; more; {
+		more = s.log.Sleep(ctx, from+intervalLength.Seconds())
+		interval := s.meter.Interval()
+		interval.Part, interval.From, interval.To = s.log.Part, from, s.log.Now()
+		s.log.Add(history.Event{Interval: &interval})
+		from = interval.To
+	}
 }
 
 func (s *site) reportCrashes() {

@@ -31,6 +31,7 @@ type Event struct {
 	Spared   *Spared   `json:"spared,omitempty"`
 	Replica  *Replica  `json:"replica,omitempty"`
 	Sample   *Sample   `json:"sample,omitempty"`
+	Interval *Interval `json:"interval,omitempty"`
 	Usage    *Usage    `json:"usage,omitempty"`
 	Trouble  *Trouble  `json:"trouble,omitempty"`
 	End      *End      `json:"end,omitempty"`

@@ -97,6 +97,7 @@ type History struct {
 	Spared    []Spared
 	Replicas  []Replica
 	Samples   []Sample
+	Intervals []Interval
 	Usages    []Usage
 	Troubles  []Trouble
 }
@@ -180,6 +181,7 @@ func (h *History) add(e Event) error {
 	collect(&h.Spared, e.Spared)
 	collect(&h.Replicas, e.Replica)
 	collect(&h.Samples, e.Sample)
+	collect(&h.Intervals, e.Interval)
 	collect(&h.Usages, e.Usage)
 	collect(&h.Troubles, e.Trouble)
 	return nil

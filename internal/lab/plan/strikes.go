@@ -105,3 +105,8 @@ func (p *Plan) Cuts() bool {
 func (p *Plan) TargetsCombiners() bool {
 	return slices.ContainsFunc(p.Strikes, func(s *Strike) bool { return s.Target == workload.Combiner })
 }
+
+// StrikesFollowPolls reports whether some fault's time or target depends on a poll.
+func (p *Plan) StrikesFollowPolls() bool {
+	return slices.ContainsFunc(p.Strikes, func(s *Strike) bool { return !s.Timed() || s.Target.OfPoll() })
+}

@@ -45,6 +45,7 @@ type Report struct {
 
 	Crowd Crowd `json:"crowd"`
 	Work  Work  `json:"cpu_by_work"`
+	Time  Time  `json:"time"`
 	// LabLimits has the signs that the lab's own voters, and not the nodes, set the pace.
 	LabLimits []string `json:"lab_was_the_limit,omitempty"`
 	// OverMemory has the kinds of node of which one passed its documented memory.
@@ -116,9 +117,14 @@ func waitOf(seconds []float64) Wait {
 	if len(seconds) == 0 {
 		return Wait{}
 	}
-	sorted := slices.Sorted(slices.Values(seconds))
-	rank := func(share float64) float64 { return round(sorted[int(math.Ceil(share*float64(len(sorted))))-1]) }
+	rank := ranks(seconds)
 	return Wait{rank(0.5), rank(0.99), rank(1)}
+}
+
+// ranks returns a function that gives the number which a share of some numbers do not pass.
+func ranks(numbers []float64) func(share float64) float64 {
+	sorted := slices.Sorted(slices.Values(numbers))
+	return func(share float64) float64 { return round(sorted[int(math.Ceil(share*float64(len(sorted))))-1]) }
 }
 
 func round(x float64) float64 { return math.Round(x*1000) / 1000 }
@@ -142,6 +148,7 @@ func New(h *history.History) *Report {
 	r.Crowd = crowdOf(j, w)
 	r.ratePolls()
 	r.divideWork()
+	r.divideTime()
 	r.findLimits()
 	return r
 }

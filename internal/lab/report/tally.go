@@ -79,15 +79,21 @@ func (r *Report) tallyOf(p *check.Poll) Tally {
 		t.FirstShare, t.Threshold = round(first-*record.Closed), round(last-first)
 		t.Publish, t.Verify = round(*record.Ended-last), round(p.Tally.At-*record.Ended)
 	}
+	t.Struck = r.struck(p, record.Committee)
+	return t
+}
+
+// struck lists the faults on any of the nodes between a poll's close and its tally.
+func (r *Report) struck(p *check.Poll, nodes []string) (faults []string) {
 	for _, fault := range r.history.Faults {
 		if fault.From > p.Tally.At || (fault.To != nil && *fault.To < p.Closes) {
 			continue
 		}
 		for _, node := range fault.Nodes {
-			if slices.Contains(record.Committee, node) {
-				t.Struck = append(t.Struck, string(fault.Do)+" "+node)
+			if slices.Contains(nodes, node) {
+				faults = append(faults, string(fault.Do)+" "+node)
 			}
 		}
 	}
-	return t
+	return faults
 }

@@ -24,6 +24,7 @@ func (r *Report) WriteSummary(w io.Writer) error {
 	r.writeGateways(table)
 	r.writeResources(table)
 	r.Work.write(table)
+	r.Time.write(table)
 	r.writeVerdict(table)
 	return table.Flush()
 }

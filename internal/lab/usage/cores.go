@@ -47,7 +47,7 @@ func keepTo(cores []int) error {
 }
 
 // ticks is how some cores have spent their time.
-type ticks struct{ all, idle, stolen float64 }
+type ticks struct{ all, idle, stolen, disk float64 } // idle includes disk
 
 func ticksOf(cores []int) ticks {
 	text, _ := os.ReadFile("/proc/stat")
@@ -70,8 +70,10 @@ func parseTicks(stat string, cores []int) (t ticks) {
 			n, _ := strconv.ParseFloat(fields[column], 64)
 			t.all += n
 			switch column {
-			case idle, waitingForDisk:
+			case idle:
 				t.idle += n
+			case waitingForDisk:
+				t.idle, t.disk = t.idle+n, t.disk+n
 			case stolen:
 				t.stolen += n
 			}

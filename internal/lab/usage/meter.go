@@ -21,6 +21,7 @@ type Process struct {
 	// PastCPU, if set, returns the CPU time of the processes that have ended.
 	PastCPU func() time.Duration
 
+	lastInterval        clocks
 	cpuBefore           time.Duration
 	before, past        traffic
 	peakPSS, measuredAt uint64 // and the resident size at which it was last measured
@@ -46,6 +47,7 @@ type Meter struct {
 	sentBefore uint64
 	// These are of all the cores that we use, at the start; and of each set, at the last sample.
 	ticksBefore, nodeTicks, gatewayTicks, labTicks ticks
+	lastInterval                                   counters
 }
 
 // Add has a process measured. Call it before Start.

@@ -17,10 +17,14 @@ import (
 
 // cpuTime reads a process's CPU clock. The ticks in /proc are too coarse for
 // thousands of processes that each use a few milliseconds.
-func cpuTime(pid int) time.Duration {
-	const schedulerClock = 2 // as in clock_getcpuclockid(3)
+func cpuTime(pid int) time.Duration { return readClock(pid, schedulerClock) }
+
+// Linux has three CPU clocks for a process. The first two count whole ticks, in and out of the kernel and only out of it.
+const tickClock, userClock, schedulerClock = 0, 1, 2
+
+func readClock(pid, clock int) time.Duration {
 	var t unix.Timespec
-	if pid == 0 || unix.ClockGettime(int32(^pid<<3|schedulerClock), &t) != nil {
+	if pid == 0 || unix.ClockGettime(int32(^pid<<3|clock), &t) != nil {
 		return 0
 	}
 	return time.Duration(t.Nano())

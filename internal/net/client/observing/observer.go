@@ -48,8 +48,8 @@ type waiter struct {
 	total   []byte
 }
 
-// NewObserver starts an observer. Close it when done.
-func (c *Client) NewObserver() *Observer {
+// NewObserver starts an observer of the given polls, which need not exist yet, or else of all. Close it when done.
+func (c *Client) NewObserver(ids ...uint64) *Observer {
 	ctx, stop := context.WithCancel(context.Background())
 	o := &Observer{
 		client:    c,
@@ -65,7 +65,7 @@ func (c *Client) NewObserver() *Observer {
 		shares[i%len(shares)] = append(shares[i%len(shares)], g.URL)
 	}
 	for _, urls := range shares {
-		go client.Watch(ctx, ledgerclient.ViaGateways(c.Trusted(), urls, c.HTTP()), &api.WatchJobsRequest{WithTotal: true, WithProof: true}, o.Hear)
+		go client.Watch(ctx, ledgerclient.ViaGateways(c.Trusted(), urls, c.HTTP()), &api.WatchJobsRequest{Ids: ids, WithTotal: true, WithProof: true}, o.Hear)
 	}
 	return o
 }
