@@ -3,6 +3,7 @@ package organiser
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -56,7 +57,7 @@ const sittingLasts = 10 * time.Minute
 // LogAction must succeed before the action begins. The id is empty for what concerns no poll. Members may be named only in detail.
 func (d *Desk) LogAction(id, what, detail string) error { return d.logOnce(id, what, detail, 0) }
 
-// LogSitting is [Desk.LogAction], unless that would only repeat the last entry.
+// LogSitting is [Desk.LogAction], unless the log ends in a run of edits that has this one. What must begin with "edited".
 func (d *Desk) LogSitting(id, what string) error { return d.logOnce(id, what, "", sittingLasts) }
 
 func (d *Desk) logOnce(id, what, detail string, within time.Duration) error {
@@ -67,7 +68,11 @@ func (d *Desk) logOnce(id, what, detail string, within time.Duration) error {
 				return err
 			}
 		}
-		last, err := tx.Actions.Latest("", 0, 1)
+		const mostEditors = 10
+		last, err := tx.Actions.Latest("", false, 0, mostEditors)
+		if other := slices.IndexFunc(last, func(e actions.Entry) bool { return !strings.HasPrefix(e.What, "edited") }); other >= 0 {
+			last = last[:other]
+		}
 		if err != nil || slices.ContainsFunc(last, func(e actions.Entry) bool {
 			return e.Who == d.by.Name && e.What == what && e.Poll == id && time.Since(time.UnixMilli(e.TimeMs)).Abs() < within
 		}) {
@@ -98,6 +103,18 @@ func (d *Desk) LogSummary(id string) (actions.Summary, error) {
 	all, err := d.db.Actions.All()
 	return actions.Summarise(all, roll), err
 }
+
+// LogEntries returns some of the entries that concern a poll's links, or of all if the id is empty. The newest comes first.
+func (d *Desk) LogEntries(id string, onlyCounted bool, skip, most int) ([]actions.Entry, error) {
+	roll, err := d.rollOfID(id)
+	if err != nil {
+		return nil, err
+	}
+	return d.db.Actions.Latest(roll, onlyCounted, skip, most)
+}
+
+// WholeLog returns every entry, in the order of writing.
+func (d *Desk) WholeLog() (iter.Seq[actions.Entry], error) { return d.db.Actions.All() }
 
 const rollChanged = "changed who has a link"
 

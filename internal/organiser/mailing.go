@@ -1,6 +1,7 @@
 package organiser
 
 import (
+	"encoding/json"
 	"fmt"
 
 	"github.com/quorumglass/quorumglass/internal/organiser/outbox"
@@ -26,7 +27,8 @@ func (d *Desk) SetWording(id string, w Wording) error {
 	if err := d.by.Need(staff.Run); err != nil {
 		return err
 	}
-	if err := d.LogSitting(id, "reworded the messages"); err != nil {
+	text, _ := json.Marshal(w) // it has only strings
+	if err := d.LogAction(id, "reworded the messages", string(text)); err != nil {
 		return err
 	}
 	return d.Outbox.SetWording(id, w)

@@ -25,10 +25,11 @@ func ConsoleCommand() *cobra.Command {
 	var dir string
 	var port int
 	var noBrowser bool
+	var sharing sharingFlags
 	cmd := &cobra.Command{
 		Use:   "console",
 		Short: "Run polls from your browser",
-		Long: `Serve the organiser's web app to this computer only, until Ctrl-C. It writes polls,
+		Long: `Serve the organiser's web app to this computer, until Ctrl-C. It writes polls,
 imports voters, sends invitations and reminders, and publishes results.
 
 Its keys, drafts and rolls stay in one folder here. Mail goes out only while it
@@ -36,11 +37,17 @@ runs; what falls due while it is shut is done at its next start.
 
 Its keys and mail password are encrypted, with a key from the system's key store.
 Where there is none, or if QUORUMGLASS_PASSPHRASE is set at its first start, they
-are encrypted with a passphrase.`,
+are encrypted with a passphrase.
+
+With --share URL a team shares it, each in a role. Register that URL, with /callback added,
+at your OpenID provider.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			secret := newPassphrase(cmd)
 			return WithDesk(dir, secret.keys(), func(desk *organiser.Desk, dir string) error {
+				if sharing.Signin.URL != "" {
+					return sharing.serve(cmd, desk, dir, secret.text)
+				}
 				app, err := console.Listen(desk, port, nil)
 				if err != nil {
 					return command.WithHint(err, "choose another --port")
@@ -60,6 +67,7 @@ are encrypted with a passphrase.`,
 	// Opens no window. Off, because the console is used through one. Turn it on where there is no screen, or to
 	// choose the browser. Not measured, and no journal entry.
 	cmd.Flags().BoolVar(&noBrowser, "no-browser", false, "do not open a browser")
+	sharing.addTo(cmd)
 	cmd.AddCommand(backupCommand(&dir), restoreCommand(&dir))
 	return cmd
 }

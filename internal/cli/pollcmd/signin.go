@@ -44,12 +44,9 @@ added, at your provider. It reads a register, or with --console a console's fold
 	flags.StringVar(&f.consoleDir, "console", "", "the `folder` of the console that has it, in place of a register")
 	flags.StringVar(&listen, "listen", "127.0.0.1:8000", "the `address` to serve on")
 	flags.StringVar(&config.URL, "url", "", "the `URL` at which members reach this site")
-	flags.StringVar(&config.Issuer, "oidc-issuer", "", "your provider's `URL`")
-	flags.StringVar(&config.ClientID, "oidc-client-id", "", "this site's `ID` there")
-	flags.StringVar(&config.ClientSecret, "oidc-client-secret", "", "its secret; set QUORUMGLASS_OIDC_CLIENT_SECRET, which other users cannot see")
+	addProviderFlags(flags, &config)
 	flags.StringVar(&config.Claim, "oidc-claim", "", "know members by this `claim`, such as sub or oid, which the roll has as their name (default their verified address)")
 	flags.StringVar(&config.Group, "oidc-group", "", "admit only members who also have this `group` in their claim of groups")
-	flags.StringSliceVar(&config.Scopes, "oidc-scope", nil, "ask for these `scopes` besides openid and email")
 	for _, name := range []string{"url", "oidc-issuer", "oidc-client-id"} {
 		cmd.MarkFlagRequired(name)
 	}

@@ -67,7 +67,7 @@ func (c *Console) pollRoutes() []route {
 		does(staff.Run, "DELETE /api/polls/{poll}", "deleted it", c.delete),
 		does(staff.Run, "DELETE /api/polls/{poll}/notice", "dismissed a notice", func(r call) (any, error) { return nil, r.desk.Dismiss(r.poll) }),
 		does(staff.Run, "POST /api/polls/{poll}/copy", "duplicated it", func(r call) (any, error) { return r.desk.Copy(r.poll) }),
-		edits(staff.Run, "PUT /api/polls/{poll}/plan", edited, c.saver.over("plan", c.readPoll, taking(func(r call, p plan.Poll) error { return r.desk.SaveDraft(r.poll, p) }))),
+		edits(staff.Run, "PUT /api/polls/{poll}/plan", edited, merging(&c.saver, func(s organiser.Status) plan.Poll { return s.Plan }, (*organiser.Desk).SaveDraft)),
 		reads(staff.Look, "/api/polls/{poll}/preview", func(r call) (any, error) { return r.desk.Preview(r.poll) }),
 		reads(staff.Run, "/api/polls/{poll}/fit", func(r call) (any, error) { return nil, r.desk.CheckFit(r.poll) }),
 		does(staff.Run, "PUT /api/polls/{poll}/roll", "imported voters", c.saver.over("reading", c.readPoll, c.importRoll)),
@@ -100,7 +100,7 @@ func (c *Console) home(r call) (any, error) {
 		return nil, err
 	}
 	polls, err := r.desk.List()
-	return map[string]any{"network": network, "polls": polls, "demo": c.demo, "has_passphrase": c.knownPassphrase() != ""}, err
+	return map[string]any{"network": network, "polls": polls, "demo": c.demo, "me": c.me(r), "has_passphrase": c.knownPassphrase() != ""}, err
 }
 
 func (c *Console) delete(r call) (any, error) {

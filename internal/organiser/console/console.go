@@ -1,6 +1,7 @@
-// Package console serves the organiser's web app to a browser on the same computer.
+// Package console serves the organiser's web app to a browser on the same computer, or to a team who sign in.
+// Either way, each request for data comes through [Console.guard], which says whose it is, and [Console.mount], which checks their role.
 //
-// Other sites in that browser, and other users of that computer, can send it requests
+// On one computer, other sites in that browser, and other users, can send it requests
 // too. So every request for data needs a token that is new at each start. The page
 // takes it from the fragment of its first address and sends it in a header. It is
 // never a cookie, which the browser would add to other sites' requests and hand to
@@ -12,6 +13,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"strconv"
@@ -19,6 +21,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/signin"
 	"github.com/quorumglass/quorumglass/internal/organiser/staff"
 	"github.com/quorumglass/quorumglass/web"
 )
@@ -40,7 +43,7 @@ type Demo struct {
 	Roll   []byte `json:"-"`
 }
 
-// A Console listens on loopback only.
+// A Console has either a token or an entrance.
 type Console struct {
 	saver      saver
 	authoriser authoriser
@@ -48,6 +51,7 @@ type Console struct {
 	desk     *organiser.Desk
 	demo     *Demo
 	token    string
+	entrance *entrance
 	listener net.Listener
 	// passphrase is that of backups. It is empty until one is known.
 	passphrase atomic.Value
@@ -62,18 +66,26 @@ func Listen(desk *organiser.Desk, port int, demo *Demo) (*Console, error) {
 	return &Console{desk: desk.As(staff.Nobody), demo: demo, token: rand.Text(), listener: listener}, nil
 }
 
-// URL logs in whoever opens it.
-func (c *Console) URL() string { return fmt.Sprintf("http://%s/#token=%s", c.listener.Addr(), c.token) }
+// URL logs in whoever opens it, unless the console is shared.
+func (c *Console) URL() string {
+	if c.entrance != nil {
+		return c.entrance.url
+	}
+	return fmt.Sprintf("http://%s/#token=%s", c.listener.Addr(), c.token)
+}
 
-// NewServer is for a page that only this computer can reach.
+// NewServer puts no limit on a body's time, since a backup may be large.
 func NewServer(handler http.Handler) *http.Server {
-	return &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second}
+	return &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10}
 }
 
 // Serve also runs the desk, until ctx ends.
 func (c *Console) Serve(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	server := NewServer(c.handler())
+	if c.entrance != nil {
+		server.ErrorLog = slog.NewLogLogger(c.entrance.log.Handler(), slog.LevelDebug) // any stranger can fail a handshake
+	}
 	served := make(chan error, 1)
 	go func() {
 		served <- server.Serve(c.listener)
@@ -97,6 +109,11 @@ func (c *Console) handler() http.Handler {
 	}
 	mux.Handle("/api/", c.guard(routes))
 	mux.Handle("GET /files/", c.guard(routes))
+	if c.entrance != nil { // whose cookie goes to no other name than its own
+		mux.HandleFunc("GET /sign-in", c.entrance.Begin)
+		mux.HandleFunc("GET "+signin.CallbackPath, c.finishSignIn)
+		return mux
+	}
 	_, port, _ := net.SplitHostPort(c.listener.Addr().String())
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// A site whose name has been pointed at 127.0.0.1 still sends its own name.

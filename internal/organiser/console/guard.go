@@ -37,8 +37,15 @@ func (c *Console) guard(next http.Handler) http.Handler {
 		header.Set("Cross-Origin-Resource-Policy", "same-origin")
 		header.Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; img-src data:; frame-ancestors 'self'")
 		site := r.Header.Get("Sec-Fetch-Site")
-		who, isKnown := c.identify(r)
-		if site == "cross-site" || site == "same-site" || !isKnown || (isFile(r) && !who.hasTicket(r)) {
+		who, err := c.identify(r)
+		if err != nil {
+			refuse(w, r, err)
+			return
+		}
+		if site == "cross-site" || site == "same-site" || who.Role == "" || (isFile(r) && !who.hasTicket(r)) {
+			if c.entrance != nil {
+				header.Set("WWW-Authenticate", "OpenID") // by which the page knows to offer a sign-in
+			}
 			http.Error(w, "This address has expired. Open it again from the console.", http.StatusUnauthorized)
 			return
 		}
@@ -46,9 +53,15 @@ func (c *Console) guard(next http.Handler) http.Handler {
 	})
 }
 
-// identify leaves a file's ticket to be checked.
-func (c *Console) identify(r *http.Request) (caller, bool) {
-	return caller{staff.Local, c.token}, isFile(r) || hmac.Equal([]byte(r.Header.Get("Authorization")), []byte("Bearer "+c.token))
+// identify returns the zero caller for a stranger. It leaves a file's ticket to be checked.
+func (c *Console) identify(r *http.Request) (caller, error) {
+	switch {
+	case c.entrance != nil:
+		return c.inSession(r)
+	case isFile(r), hmac.Equal([]byte(r.Header.Get("Authorization")), []byte("Bearer "+c.token)):
+		return caller{staff.Local, c.token}, nil
+	}
+	return caller{}, nil
 }
 
 // ticket returns an address that opens one file for a short while. A download, a

@@ -12,11 +12,11 @@ import (
 // Whoever chooses the mail server gets every link that is sent, so that is for an owner.
 func (c *Console) mailRoutes() []route {
 	return []route{
-		reads(staff.Run, "/api/mail", showing(c.readMail)),
+		reads(staff.Help, "/api/mail", showing(c.readMail)),
 		does(staff.Own, "PUT /api/mail", loggedByTheDesk, c.saver.over("mail", c.readMail, taking(func(r call, m outbox.Mail) error { return r.desk.SetMail(m) }))),
 		does(staff.Own, "POST /api/mail/authorise", "began a sign-in to the mail provider", c.authoriseMail),
 
-		does(staff.Run, "PUT /api/polls/{poll}/wording", loggedByTheDesk, c.saver.over("wording", c.readPoll, taking(func(r call, w organiser.Wording) error { return r.desk.SetWording(r.poll, w) }))),
+		does(staff.Run, "PUT /api/polls/{poll}/wording", loggedByTheDesk, merging(&c.saver, func(s organiser.Status) organiser.Wording { return s.Wording }, (*organiser.Desk).SetWording)),
 		does(staff.Run, "POST /api/polls/{poll}/test", "sent a test invitation", taking(func(r call, to string) error { return r.desk.Outbox.SendTest(r.ctx, r.poll, to) })),
 		does(staff.Run, "POST /api/polls/{poll}/reminder", "sent a test reminder", taking(func(r call, to string) error { return r.desk.Outbox.SendTestReminder(r.ctx, r.poll, to) })),
 		does(staff.Run, "POST /api/polls/{poll}/invite", "sent the invitations", func(r call) (any, error) { return nil, r.desk.Outbox.Invite(r.poll) }),

@@ -21,6 +21,7 @@ func (c *Console) routes() []route {
 		c.voterRoutes(),
 		c.meetingRoutes(),
 		c.fileRoutes(),
+		c.teamRoutes(),
 	)
 }
 
@@ -85,7 +86,7 @@ func does(needs staff.Right, pattern, what string, e endpoint) route {
 	}}
 }
 
-// edits is [does] for a form that is saved as one types, so a run of them makes one entry.
+// edits is [does] for a form that is saved as one types, so a run of them makes one entry. What begins with "edited".
 func edits(needs staff.Right, pattern, what string, e endpoint) route {
 	return route{needs, pattern, func(w http.ResponseWriter, r call) error {
 		if err := r.desk.LogSitting(r.poll, what); err != nil {
@@ -115,6 +116,8 @@ func refuse(w http.ResponseWriter, r *http.Request, err error) {
 	status := http.StatusUnprocessableEntity
 	if errors.Is(err, staff.ErrNotAllowed) {
 		status = http.StatusForbidden
+	} else if errors.Is(err, errChangedElsewhere) {
+		status = http.StatusConflict
 	}
 	if isFile(r) {
 		w.Header().Del("Content-Disposition")

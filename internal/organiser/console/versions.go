@@ -8,12 +8,13 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/outbox"
+	"github.com/quorumglass/quorumglass/internal/organiser/staff"
 )
 
 // A page saves a form whole, so one that was loaded earlier would undo what another tab has saved since.
 // Each such thing is therefore read with its version, and saved only over that version.
 
-const errChangedElsewhere = organiser.Problem("Your change was not saved, because this was changed in another tab or window. " +
+const errChangedElsewhere = organiser.Problem("Your change was not saved, because this was changed in another tab, or by somebody else. " +
 	"Copy what you want to keep, and reload this page to see the latest.")
 
 // versions has a digest of each thing that can be saved, by name.
@@ -27,7 +28,7 @@ func versionOf(value any) string {
 
 func (c *Console) readPoll(r call) (any, versions, error) {
 	s, err := r.desk.Status(r.poll)
-	v := versions{"plan": versionOf(s.Plan), "reading": versionOf(s.Reading), "wording": versionOf(s.Wording)}
+	v := versions{"plan": partsOf(s.Plan).version(), "reading": versionOf(s.Reading), "wording": partsOf(s.Wording).version()}
 	return struct {
 		organiser.Status
 		Versions versions `json:"versions"`
@@ -36,6 +37,9 @@ func (c *Console) readPoll(r call) (any, versions, error) {
 
 func (c *Console) readMail(r call) (any, versions, error) {
 	m, err := r.desk.Outbox.Mail()
+	if !r.desk.By().May(staff.Run) { // the help desk is told only whether mail can go
+		return map[string]bool{"tested": m.Tested}, nil, err
+	}
 	v := versions{"mail": versionOf([]any{m.Server, m.PerMinute, m.PerDay})} // the rest is not the page's to change
 	return struct {
 		outbox.Mail
@@ -82,7 +86,38 @@ func (s *saver) over(name string, read reader, save endpoint) endpoint {
 	}
 }
 
-const errChangedSinceReview = organiser.Problem("Nothing was launched or paid, because this draft was changed in another tab or window. Reload this page to see the latest.")
+// mergedMark begins the version of a page that lacks somebody else's changes.
+const mergedMark = "!"
+
+// merging is [saver.over] for a part of a poll in which two people's changes can both be kept. It returns the version of what
+// the page sent, and not of what is stored, since that is what the page's next change will begin from.
+func merging[T any](s *saver, partOf func(organiser.Status) T, save func(*organiser.Desk, string, T) error) endpoint {
+	return func(r call) (version any, err error) {
+		_, err = taking(func(r call, mine T) error {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			status, err := r.desk.Sending(r.poll)
+			if err != nil {
+				return err
+			}
+			ours, stored := partsOf(mine), partsOf(partOf(status))
+			if version = ours.version(); !r.isBehind(stored.version()) {
+				return save(r.desk, r.poll, mine)
+			}
+			var both T
+			if merged, ok := merge(r.URL.Query().Get("version"), ours, stored); !ok || merged.into(&both) != nil {
+				return errChangedElsewhere
+			}
+			if partsOf(both).version() != ours.version() {
+				version = mergedMark + ours.version()
+			}
+			return save(r.desk, r.poll, both)
+		})(r)
+		return version, err
+	}
+}
+
+const errChangedSinceReview = organiser.Problem("Nothing was launched or paid, because this draft was changed in another tab, or by somebody else. Reload this page to see the latest.")
 
 // review takes the version first, so that a change meanwhile stops the launch.
 func (c *Console) review(r call) (any, error) {

@@ -42,7 +42,7 @@ func discover(ctx context.Context, config Config) (*provider, error) {
 	}
 	oauth := oauth2.Config{
 		ClientID: config.ClientID, ClientSecret: config.ClientSecret, Endpoint: service.Endpoint(),
-		RedirectURL: strings.TrimRight(config.URL, "/") + callbackPath, Scopes: append([]string{oidc.ScopeOpenID, "email"}, config.Scopes...),
+		RedirectURL: strings.TrimRight(config.URL, "/") + CallbackPath, Scopes: append([]string{oidc.ScopeOpenID, "email"}, config.Scopes...),
 	}
 	if config.Claim == "oid" && !slices.Contains(oauth.Scopes, "profile") { // Microsoft sends it only then
 		oauth.Scopes = append(oauth.Scopes, "profile")

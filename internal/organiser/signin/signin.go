@@ -20,9 +20,6 @@ import (
 )
 
 const (
-	callbackPath = "/callback"
-	// mostAtOnce sign-ins may be with the provider or the store. Others wait their turn, within patience.
-	mostAtOnce      = 32
 	mostConnections = 4096
 	patience        = 30 * time.Second
 )
@@ -45,23 +42,20 @@ type Config struct {
 
 // A Site is an http.Handler.
 type Site struct {
-	config   Config
-	provider *provider
-	mux      http.ServeMux
-	turns    chan struct{}
+	config Config
+	gate   *Gate
+	mux    http.ServeMux
 }
 
 // New reads the provider's settings.
 func New(ctx context.Context, config Config) (*Site, error) {
-	provider, err := discover(ctx, config)
+	gate, err := NewGate(ctx, config)
 	if err != nil {
 		return nil, err
 	}
-	s := &Site{config: config, provider: provider, turns: make(chan struct{}, mostAtOnce)}
-	s.mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) {
-		http.Redirect(w, r, provider.pageFor(beginAttempt(w, r), r.URL.Query().Has("anew")), http.StatusSeeOther)
-	})
-	s.mux.HandleFunc("GET "+callbackPath, s.finish)
+	s := &Site{config: config, gate: gate}
+	s.mux.HandleFunc("GET /{$}", gate.Begin)
+	s.mux.HandleFunc("GET "+CallbackPath, s.finish)
 	return s, nil
 }
 
@@ -76,10 +70,14 @@ func (s *Site) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 func (s *Site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	protect(w)
+	s.mux.ServeHTTP(w, r)
+}
+
+func protect(w http.ResponseWriter) {
 	w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'")
 	w.Header().Set("Referrer-Policy", "no-referrer")
 	w.Header().Set("Cache-Control", "no-store")
-	s.mux.ServeHTTP(w, r)
 }
 
 //go:embed page.html
@@ -89,41 +87,36 @@ var page = template.Must(template.New("").Parse(pageHTML))
 
 // finish puts the link in a page and not in a redirect, since proxies log headers.
 func (s *Site) finish(w http.ResponseWriter, r *http.Request) {
-	admission, err := s.admit(r)
-	problem, isRefusal := errors.AsType[organiser.Problem](err)
+	const title = "Sign in to vote"
+	var admission organiser.Admission
+	err := s.gate.Finish(r, func(visitor organiser.Visitor) (err error) {
+		admission, err = s.config.Admit(visitor)
+		if err == organiser.ErrNotAMember && s.config.Claim == "" && visitor.Email == "" {
+			return organiser.ErrUnverified
+		}
+		return err
+	})
+	if err != nil {
+		Refuse(w, s.config.Log, title, "./?anew", err)
+		return
+	}
+	admission.Title = cmp.Or(admission.Title, title)
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	page.Execute(w, map[string]any{"Admission": admission}) // it fails only if the browser has gone
+}
+
+// Refuse writes a page that says why a sign-in failed, and leads to the address at which to try again.
+func Refuse(w http.ResponseWriter, log *slog.Logger, title, again string, err error) {
+	protect(w)
+	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	problem, isRefusal := errors.AsType[organiser.Problem](err)
 	if isRefusal {
-		s.config.Log.Info("refused a sign-in", "why", err)
+		log.Info("refused a sign-in", "why", err)
 		w.WriteHeader(http.StatusForbidden)
-	} else if err != nil {
-		s.config.Log.Warn("a sign-in failed", "why", err)
+	} else {
+		log.Warn("a sign-in failed", "why", err)
 		w.WriteHeader(http.StatusServiceUnavailable)
 		problem = "The sign-in could not be finished. Nothing is lost: try again, and tell the organiser if this lasts."
 	}
-	admission.Title = cmp.Or(admission.Title, "Sign in to vote")
-	page.Execute(w, map[string]any{"Admission": admission, "Problem": string(problem)}) // it fails only if the browser has gone
-}
-
-func (s *Site) admit(r *http.Request) (organiser.Admission, error) {
-	attempt, ok := resumeAttempt(r)
-	if !ok {
-		return organiser.Admission{}, organiser.Problem("This sign-in was begun too long ago, or in another browser, or without cookies.")
-	}
-	ctx, cancel := context.WithTimeout(r.Context(), patience)
-	defer cancel()
-	select {
-	case s.turns <- struct{}{}:
-		defer func() { <-s.turns }()
-	case <-ctx.Done():
-		return organiser.Admission{}, errors.New("too many are signing in at once")
-	}
-	visitor, err := s.provider.identify(ctx, attempt, r.URL.Query())
-	if err != nil {
-		return organiser.Admission{}, err
-	}
-	admission, err := s.config.Admit(visitor)
-	if err == organiser.ErrNotAMember && s.config.Claim == "" && visitor.Email == "" {
-		err = organiser.Problem("Your provider does not say that this account's address is verified. Verify it there, or tell the organiser.")
-	}
-	return admission, err
+	page.Execute(w, map[string]any{"Admission": organiser.Admission{Title: title}, "Problem": string(problem), "Again": again}) // likewise
 }

@@ -47,17 +47,13 @@ func (t Actions) All() (iter.Seq[actions.Entry], error) {
 }
 
 // Latest returns so many entries, the newest first, after skipping some. They are one roll's and the console's own, unless roll is empty.
-func (t Actions) Latest(roll string, skip, most int) ([]actions.Entry, error) {
-	return t.where("WHERE ?1 = '' OR roll IN (?1, '') ORDER BY place DESC LIMIT ?2 OFFSET ?3", roll, most, skip)
+func (t Actions) Latest(roll string, onlyCounted bool, skip, most int) ([]actions.Entry, error) {
+	return t.where("WHERE (?1 = '' OR roll IN (?1, '')) AND (NOT ?2 OR instr(record, '\"counts\":{')) ORDER BY place DESC LIMIT ?3 OFFSET ?4", roll, onlyCounted, most, skip)
 }
 
 // LastOf returns a roll's last entry that says this, or the zero entry.
 func (t Actions) LastOf(roll, what string) (actions.Entry, error) {
-	found, err := t.where("WHERE roll = ? AND record ->> 'what' = ? ORDER BY place DESC LIMIT 1", roll, what)
-	if len(found) == 0 {
-		return actions.Entry{}, err
-	}
-	return found[0], nil
+	return first(t.where("WHERE roll = ? AND json_valid(record) AND record ->> 'what' = ? ORDER BY place DESC LIMIT 1", roll, what))
 }
 
 func (t Actions) where(clause string, args ...any) ([]actions.Entry, error) {

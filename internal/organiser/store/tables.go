@@ -19,6 +19,7 @@ type Tables struct {
 	Messages Messages
 	Signins  Signins
 	Actions  Actions
+	Staff    Staff
 }
 
 // A source is the database or a transaction.
@@ -30,7 +31,7 @@ type source interface {
 }
 
 func tablesOf(s source) *Tables {
-	return &Tables{Settings{s}, Polls{s}, Files{s}, Members{s}, Voters{s}, Turnout{s}, History{s}, Messages{s}, Signins{s}, Actions{s}}
+	return &Tables{Settings{s}, Polls{s}, Files{s}, Members{s}, Voters{s}, Turnout{s}, History{s}, Messages{s}, Signins{s}, Actions{s}, Staff{s}}
 }
 
 // Transact makes all of some changes, or none.
@@ -59,6 +60,14 @@ func exec(s source, query string, args ...any) error {
 func one[T any](s source, query string, args ...any) (value T, err error) {
 	if err = s.QueryRow(query, args...).Scan(&value); errors.Is(err, sql.ErrNoRows) {
 		err = nil
+	}
+	return value, err
+}
+
+// first returns the zero value for an empty list.
+func first[T any](all []T, err error) (value T, _ error) {
+	if len(all) > 0 {
+		value = all[0]
 	}
 	return value, err
 }
