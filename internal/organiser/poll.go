@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/organiser/outbox"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
+	"github.com/quorumglass/quorumglass/internal/organiser/staff"
 	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
 
@@ -71,6 +72,10 @@ func (d *Desk) DeleteUnreleased(id string) error { return d.delete(id, true) }
 
 func (d *Desk) delete(id string, evenIfLocked bool) error {
 	return d.db.Delete(id, func(tx *store.Tables, polls []*Poll) error {
+		// The log loses its names with their roll, so one who could have misused links cannot do that.
+		if slices.ContainsFunc(polls, func(p *Poll) bool { return p.Stage() != Draft }) && !d.by.May(staff.Own) {
+			return staff.ErrNotAllowed
+		}
 		if slices.ContainsFunc(polls, isUnderWay) {
 			return Problem("A poll cannot be deleted while it is under way.")
 		}

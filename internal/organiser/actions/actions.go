@@ -11,6 +11,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"iter"
+	"time"
 )
 
 // Counts are the ways in which somebody other than its member may have come by a link.
@@ -82,6 +83,8 @@ type Summary struct {
 	// Digest is that of the last of so many Entries. Both are of the whole console's log.
 	Digest  string `json:"digest"`
 	Entries int    `json:"entries"`
+	// SinceMs is the time of its first entry. What was done before that is not counted.
+	SinceMs int64 `json:"since_ms"`
 	// Counts are of one roll, but for the backups.
 	Counts
 	// Fault says where the chain is broken, if it is. The counts cannot then be relied on.
@@ -97,7 +100,9 @@ func Summarise(log iter.Seq[Entry], roll string) (s Summary) {
 		}
 	}
 	for e := range log {
-		s.Digest, s.Entries = e.Digest, s.Entries+1
+		if s.Digest, s.Entries = e.Digest, s.Entries+1; s.Entries == 1 || e.TimeMs < s.SinceMs {
+			s.SinceMs = e.TimeMs
+		}
 		if digestOf(e.Text) != e.Digest || (e.Salt+e.Detail != "" && digestOf(e.Salt+e.Detail) != e.DetailDigest) {
 			fault(fmt.Sprintf("entry %d is not as it was written", s.Entries))
 		}
@@ -118,4 +123,12 @@ func Summarise(log iter.Seq[Entry], roll string) (s Summary) {
 		fault("it has entries that the last does not follow from")
 	}
 	return s
+}
+
+// Since is SinceMs in words.
+func (s Summary) Since() string {
+	if s.Entries == 0 {
+		return "now"
+	}
+	return time.UnixMilli(s.SinceMs).UTC().Format("2 January 2006, 15:04 UTC")
 }

@@ -88,6 +88,11 @@ func (c *Console) resultFile(w http.ResponseWriter, r call) error {
 	if finding, isAudited := findings[status.Archive.Audit]; isAudited && r.PathValue("ext") == "html" {
 		content = trustSection.ReplaceAllLiteral(content, []byte(finding))
 	}
+	if r.PathValue("ext") == "html" {
+		if content, err = withLog(content, r); err != nil {
+			return err
+		}
+	}
 	_, err = w.Write(content)
 	return err
 }

@@ -1,8 +1,12 @@
 package console
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
+	"html/template"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/quorumglass/quorumglass/internal/organiser/actions"
@@ -62,4 +66,26 @@ func logFile(w http.ResponseWriter, r call) error {
 		lines.Encode(e) // it fails only if the browser has gone
 	}
 	return nil
+}
+
+var logSection = template.Must(template.New("").Parse(`<section id="log"><h2>Who could have had a link</h2>
+{{if .Fault}}<p class="warning">{{.Fault}} Do not rely on these counts.</p>{{end}}
+<p>Besides the links that it mailed to the addresses on the roll, the organiser's console showed {{.Shown}} on a screen, and exported {{.Exported}} in files or letters.
+It replaced {{.Replaced}}, sent {{.SentElsewhere}} elsewhere, and made {{.Added}} for members who were added. Backups saved, each of which can make every link: {{.Backups}}.</p>
+<p>That is by the console's log, which had {{.Entries}} entries when this was printed, and the digest <code style="overflow-wrap: anywhere">{{.Digest}}</code>.
+It knows of nothing before {{.Since}}. Whoever has the console's file and its key can get round it.</p></section>
+`))
+
+// withLog ends a report with what the log says now.
+func withLog(report []byte, r call) ([]byte, error) {
+	summary, err := r.desk.LogSummary(r.poll)
+	var section bytes.Buffer
+	if err := cmp.Or(err, logSection.Execute(&section, summary)); err != nil {
+		return nil, err
+	}
+	end := bytes.LastIndex(report, []byte("</main>"))
+	if end < 0 {
+		end = len(report)
+	}
+	return slices.Concat(report[:end], section.Bytes(), report[end:]), nil
 }

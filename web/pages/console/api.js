@@ -1,9 +1,16 @@
-// Speaks to the console's own server, which is on this computer.
+// Speaks to the console's own server.
 
 import { h } from "../common/dom.js";
+import { me } from "./rights.js";
 
 /** An error whose message is written for the organiser. */
 export class Problem extends Error {}
+
+/** A shared console's answer to somebody who has not signed in. */
+export class SignedOut extends Problem {}
+
+/** Somebody else has changed the same thing. keepCopy, if set, saves this page's draft as a new one, and returns its id. */
+export class Conflict extends Problem {}
 
 const restart = "Start it again with “quorumglass console”, and open the address that it prints. What was saved is safe.";
 
@@ -19,19 +26,31 @@ export function logIn() {
 export async function api(method, path, body, moreHeaders) {
   const headers = { ...moreHeaders, Authorization: `Bearer ${localStorage.getItem("token")}` };
   const response = await fetch(`/api/${path}`, { method, headers, body: body instanceof Blob ? body : JSON.stringify(body) }).catch(() => null);
-  if (!response) throw new Problem(`The console has stopped. ${restart}`);
+  if (!response) throw new Problem(me.shared ? "The console cannot be reached. What was saved is safe." : `The console has stopped. ${restart}`);
+  if (response.headers.has("WWW-Authenticate")) throw new SignedOut("You are signed out. Sign in again in another tab, and this one will go on.");
   if (response.status === 401) throw new Problem("You are not logged in. Open the address that the console printed at its last start.");
-  const answer = await response.json().catch(() => ({ problem: `The console gave no answer. ${restart}` }));
-  if (answer?.problem) throw new Problem(answer.problem);
+  const answer = await response.json().catch(() => ({ problem: `The console gave no answer. ${me.shared ? "What was saved is safe." : restart}` }));
+  if (answer?.problem) throw new (response.status === 409 ? Conflict : Problem)(answer.problem);
   return answer;
 }
 
 export const get = (path, query) => api("GET", query ? `${path}?${new URLSearchParams(query)}` : path);
 
-/** Saves a form, unless another tab has since this one read it. Versions came with what was read, and are brought up to date. */
+/** Saves a form, unless somebody has changed the same part since this page read it. Versions came with what was read, and are brought up to date. */
 export async function saveOver(versions, path, value) {
   const name = path.split("/").pop();
-  versions[name] = await api("PUT", `${path}?version=${versions[name]}`, value);
+  const version = await api("PUT", `${path}?version=${versions[name]}`, value).catch((error) => {
+    if (error instanceof Conflict && name === "plan") error.keepCopy = () => copyWith(path, value);
+    throw error;
+  });
+  versions[name] = version.replace(/^!/, "");
+  if (version !== versions[name]) dispatchEvent(new Event("merged"));
+}
+
+async function copyWith(path, plan) {
+  const id = await api("POST", path.replace(/plan$/, "copy"));
+  await api("PUT", `polls/${id}/plan`, plan);
+  return id;
 }
 
 /** An address that opens a file for the next few minutes. */

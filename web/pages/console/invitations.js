@@ -3,16 +3,18 @@
 import { h, notice } from "../common/dom.js";
 import { count, date, duration, number } from "../explorer/format.js";
 import { bar, card } from "../explorer/parts.js";
-import { api, get, openTab, save, saveOver } from "./api.js";
+import { api, get, openTab, Problem, save, saveOver } from "./api.js";
 import { backupButton } from "./backup.js";
 import { button, closeDialog, confirm, dialog, editing, form, live, localInput, zone } from "./controls.js";
 import { mailFields } from "./mail.js";
+import { may } from "./rights.js";
 
 export async function invitationsTab({ home, poll, path, latest }) {
   const mail = await get("mail");
   const test = { to: home.demo && "you@example.org" };
   const sendTest = async () => {
-    await saveOver(mail.versions, "mail", mail);
+    if (may("own")) await saveOver(mail.versions, "mail", mail);
+    else if (!(await get("mail")).host) throw new Problem("An owner must first give the mail server's details, under Settings.");
     await api("POST", `${path}/test`, test.to);
     return `The test message was sent. Check that it arrived${home.demo ? " in the demo mailbox" : ""}, and then send the invitations.`;
   };
@@ -21,13 +23,13 @@ export async function invitationsTab({ home, poll, path, latest }) {
     h("div.stack",
       card("1. Send yourself a test", button("wording", ".slight", "Edit the messages", () => wordingDialog(poll, path)),
         form("send-test", "Send a test message", sendTest,
-          h("details", { open: !mail.host || (!mail.tested && !home.demo) }, h("summary", "Mail server"), h("div.stack", mailFields(mail))),
+          may("own") && h("details", { open: !mail.host || (!mail.tested && !home.demo) }, h("summary", "Mail server"), h("div.stack", mailFields(mail))),
           editing(test, "test").text("to", "Your own address", "The test's link cannot vote. It opens the poll's public page.", { type: "email", required: true }))),
       card("2. Send the invitations", null, live(sending)),
       !poll.is_roll && card("3. Remind those who have not voted", null, live(async () => reminders(await latest(), await get("mail"), path, test))),
     ),
     h("div.stack",
-      card("Backup", null,
+      may("own") && card("Backup", null,
         h("p.small", "Only this computer can make this poll's links. Keep a backup somewhere safe: whoever has it and its passphrase can vote for anybody."),
         h("div.actions", backupButton(""))),
       card("Letters", null,
@@ -36,7 +38,7 @@ export async function invitationsTab({ home, poll, path, latest }) {
           poll.messages["no-address"] > 0 && button("letters", "", `Print for ${number(poll.messages["no-address"])} without an address`, () => openTab(`${poll.id}/voters/letters`, { selection: "no-address" })),
           button("all-letters", "", "Print for everyone", () => openTab(`${poll.id}/voters/letters`, { selection: "all" })))),
       card("Mail merge", null,
-        h("p.small", "To send with a tool of your own, save every voter's link. Whoever has the file can vote for them, so delete it afterwards. Turn off link tracking."),
+        h("p.small", "To send with a tool of your own, save every voter's link. Whoever has the file can vote for them, so delete it afterwards. The log and the report count them. Turn off link tracking."),
         h("div.actions", button("merge", "", "Save the links as CSV", () => save(`${poll.id}/voters/links`, { selection: "all" })))),
     ),
   );

@@ -3,6 +3,7 @@
 import { fill, h } from "../common/dom.js";
 import { api, get, saveOver } from "./api.js";
 import { button, editing, live } from "./controls.js";
+import { me } from "./rights.js";
 
 /** @typedef {{ user?: string, oauth?: { provider?: string, client_id?: string }, versions: Record<string, string> }} Mail */
 
@@ -52,6 +53,7 @@ function loginFields(mail) {
       provider === "microsoft" ? edit.text("tenant", "Directory (tenant) ID") : edit.text("client_secret", "Client secret", client_id && keptIfEmpty, secret),
     ),
     provider === "other" && h("div.fields", edit.text("auth_url", "Address for signing in"), edit.text("token_url", "Address for tokens"), edit.text("scope", "Scopes")),
+    me.shared && h("p.small", "This sign-in works only in a browser on the console's own computer. It is needed once."),
     h("div.actions", button("authorise", "", "Sign in to your provider", signIn)),
     live(async () => h("p.small", { id: "authorised" }, (await get("mail")).authorised ? "You are signed in." : "You have not signed in yet.")),
   ];

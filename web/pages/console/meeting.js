@@ -8,6 +8,7 @@ import { api, get } from "./api.js";
 import { attempt, button, closeDialog, confirm, dialog, editing, form, go, live } from "./controls.js";
 import { stagePill, titleOf } from "./polls.js";
 import { isClosing, isUnderWay, meetingPaceMs, progressOf, readMeeting, resultReader } from "./room.js";
+import { may } from "./rights.js";
 import { forgetDraft } from "./saving.js";
 import { launch } from "./standing.js";
 import { closeVotingDialog } from "./times.js";
@@ -26,7 +27,7 @@ export async function meetingTab({ poll: roll, path }) {
   const readResult = resultReader();
   const first = await readMeeting(roll.id);
   const polls = async () => (await readMeeting(roll.id)).polls;
-  const next = card("Next motion", null, motionForm(roll, first.current));
+  const next = may("run") && card("Next motion", null, motionForm(roll, first.current));
   const floor = live(async () => {
     const { current, alsoOpen } = await readMeeting(roll.id);
     return current && Promise.all([current, ...alsoOpen].map(async (poll, i) =>
@@ -38,7 +39,7 @@ export async function meetingTab({ poll: roll, path }) {
       card("The room's screen", null,
         h("p.small", "It shows the motion, the turnout and the checked result, and no names. Drag its window to the projector."),
         h("div.actions", button("room", "", "Open the screen", () => void window.open(`/#/room/${roll.id}`, "room", "popup")))),
-      card("Between meetings", null,
+      may("run") && card("Between meetings", null,
         h("p.small", "A poll of any kind and length can use the same links."),
         h("div.actions", button("new-poll-on-roll", "", "New poll on this roll", async () => go(`poll/${await api("POST", `${path}/polls`)}`))))));
 }
@@ -47,7 +48,7 @@ export async function meetingTab({ poll: roll, path }) {
 function chairsControls(roll, poll, suffix) {
   const { id, stage, voted, min_ballots, cannot_close, may_set_aside, trouble, danger } = poll;
   const warnings = [danger && notice("bad", "This vote is at risk", danger), trouble && notice("warn", trouble, "The console keeps trying.")];
-  if (stage !== "open" || isClosing(poll)) return warnings;
+  if (stage !== "open" || isClosing(poll) || !may("run")) return warnings;
   const latest = async () => (await readMeeting(roll.id)).polls.find((other) => other.id === id) ?? poll;
   const close = () => closeVotingDialog("Close voting?", "Close voting", `polls/${id}`, latest, meetingPaceMs);
   const withdraw = () => confirm("Withdraw this motion?", `You can until somebody votes on “${poll.title}”.`, "Withdraw it", () => api("POST", `polls/${id}/cancel`));
@@ -128,7 +129,7 @@ const link = (poll) => h("a", { href: `#/poll/${poll.id}` }, titleOf(poll));
 function agendaCard(roll, polls) {
   const agenda = polls.filter(isOnAgenda).reverse();
   return agenda.length > 0 && card("Agenda", null, agenda.map((poll, i) =>
-    h("div.actions.spread-out", link(poll), h("div.actions",
+    h("div.actions.spread-out", link(poll), may("run") && h("div.actions",
       button(`remove-${i}`, ".slight", ["Remove…", poll.title], () => confirm("Take this motion off the agenda?", poll.title, "Remove it", () => api("DELETE", `polls/${poll.id}`).then(() => forgetDraft(poll.id)))),
       button(`open-${i}`, "", ["Open voting…", poll.title], () => offer(roll, poll.id))))));
 }
@@ -137,7 +138,7 @@ function agendaCard(roll, polls) {
 async function votesCard(polls, readResult) {
   /** @param {Status} poll */
   const verdict = async (poll) => {
-    if (!poll.has_result || !poll.in_meeting || poll.locked || poll.marked_aside) return stagePill(poll);
+    if (!may("read") || !poll.has_result || !poll.in_meeting || poll.locked || poll.marked_aside) return stagePill(poll);
     if (poll.archive.audit === "faulty") return h("span.pill.bad", "Audit failed");
     const { result: { questions: [question, ...more], quorum_met } } = await readResult(poll);
     return question.carried === undefined || more.length > 0 ? stagePill(poll) : h("strong", headlineOf(question, 1, quorum_met).lines[0]);

@@ -7,9 +7,11 @@ import { button, confirm, dialog, editing, form, go, live, reload } from "./cont
 import { importTab } from "./import.js";
 import { invitationsTab } from "./invitations.js";
 import { launchTab } from "./launch.js";
+import { logTab } from "./log.js";
 import { meetingTab } from "./meeting.js";
 import { stagePill, titleOf } from "./polls.js";
 import { resultTab } from "./result.js";
+import { may } from "./rights.js";
 import { readMeeting } from "./room.js";
 import { allSaved, forgetDraft } from "./saving.js";
 import { aboutRollTab } from "./standing.js";
@@ -42,6 +44,10 @@ function tabsOf({ stage, is_roll, roll }) {
   return roll && stage === "draft" ? [["write", "1. Questions", writeTab], ["launch", "2. Launch", launchTab]] : tabsByStage[stage];
 }
 
+/** The right that a tab needs, by its address. Any other is for those who run polls. */
+const tabRights = { turnout: "look", voters: "look", meeting: "look", attendance: "look", result: "read", log: "read" };
+const mayOpen = ([address]) => may(tabRights[address] ?? "run");
+
 const waits = {
   launching: ["Launching", "Waiting for the network to answer. It is safe to close this page: the poll will be launched and paid for only once."],
   opening: ["Opening the poll", "The network is making its key, which usually takes a few seconds."],
@@ -51,14 +57,15 @@ const waits = {
 export async function pollPage(home, id, wanted, detail) {
   const path = `polls/${id}`;
   const poll = await get(path);
-  const tabs = tabsOf(poll);
+  const all = tabsOf(poll);
+  const tabs = [...all, ...(poll.stage !== "draft" && all.length > 0 ? [["log", "Log", logTab]] : [])].filter(mayOpen);
   // Whatever has the page drawn again, a result that has come since the last drawing is shown.
   const shown = document.querySelector(".top[data-stage]")?.dataset;
   if (poll.stage === "complete" && shown?.poll === id && shown.stage !== "complete" && location.hash.startsWith(`#/poll/${id}/`)) {
     wanted = "result";
     history.replaceState(null, "", `#/poll/${id}`);
   }
-  const current = tabs.find(([address]) => address === wanted) ?? tabs[poll.stage === "open" && (poll.inviting || home.polls.some((other) => !other.is_roll && other.roll && other.roll === poll.roll)) ? 1 : 0];
+  const current = tabs.find(([address]) => address === wanted) ?? tabs[may("run") && poll.stage === "open" && (poll.inviting || home.polls.some((other) => !other.is_roll && other.roll && other.roll === poll.roll)) ? 1 : 0];
 
   // The tabs share one request for the poll's latest state.
   let asking;
@@ -97,7 +104,7 @@ function stateOf(poll) {
     poll.mail_trouble && notice("warn", "Mail is held up", poll.mail_trouble, " Nobody is lost: their messages are waiting."),
     poll.mail_delay && notice("busy", "Mail is waiting, and will go on by itself", poll.mail_delay),
     poll.callback_trouble && notice("warn", "The callback has not been taken", poll.callback_trouble, " The console keeps trying."),
-    poll.notice && notice("warn", poll.notice, button("dismiss", "", "Dismiss", () => api("DELETE", `polls/${poll.id}/notice`))),
+    poll.notice && notice("warn", poll.notice, may("run") && button("dismiss", "", "Dismiss", () => api("DELETE", `polls/${poll.id}/notice`))),
   ];
 }
 
@@ -128,8 +135,8 @@ function actions({ id, stage, fee, roll, is_roll, may_set_aside }, path, latest)
   const cancel = () => confirm("Cancel this poll?", `${roll ? "Nobody can then vote in it" : "Every link stops working"}. ${refund} You can cancel only until ${may_set_aside ? "it has enough votes for a result" : "somebody votes"}.`, "Cancel the poll", () => api("POST", `${path}/cancel`));
   return h("div.actions",
     !is_roll && button("preview", "", "Preview", preview),
-    button("copy", "", "Duplicate", duplicate),
-    (is_roll || ["draft", "complete", "failed"].includes(stage)) && button("delete", "", "Delete", remove),
-    stage === "open" && !is_roll && [moveButtons(path, latest), button("cancel", "", "Cancel poll", cancel)],
+    may("run") && button("copy", "", "Duplicate", duplicate),
+    may(stage === "draft" ? "run" : "own") && (is_roll || ["draft", "complete", "failed"].includes(stage)) && button("delete", "", "Delete", remove),
+    may("run") && stage === "open" && !is_roll && [moveButtons(path, latest), button("cancel", "", "Cancel poll", cancel)],
   );
 }

@@ -5,6 +5,7 @@ import { count, date, number } from "../explorer/format.js";
 import { bar, card, heading, table } from "../explorer/parts.js";
 import { api, get } from "./api.js";
 import { button, go, live } from "./controls.js";
+import { may } from "./rights.js";
 import { fundingCard } from "./settings.js";
 
 const stages = {
@@ -33,7 +34,7 @@ function howItGoes() {
   const step = (title, text) => h("li", h("strong", title), h("span.muted.small", text));
   return card("How it goes", null, h("ol.steps",
     step("Write the poll", "See it as a voter would, before anybody does."),
-    step("Import your voters", "From a spreadsheet, which stays on this computer."),
+    step("Import your voters", "From a spreadsheet, which stays in this console."),
     step("Send each their link", "By email or letter. Remind those who have not voted."),
     step("Share the result", "Votes stay encrypted. Only their totals are opened."),
   ));
@@ -41,7 +42,7 @@ function howItGoes() {
 
 function pollList({ polls: all }) {
   const polls = all.filter(({ in_meeting }) => !in_meeting); // which their roll lists
-  if (polls.length === 0) return null;
+  if (polls.length === 0) return !may("run") && h("p.empty", "There is no poll yet.");
   const turnout = ({ voted, voters, is_roll }) => is_roll ? count(voters, "member") : voters > 0 && h("div.turnout", bar(voted, voters), h("span", number(voted), h("span.muted", ` of ${number(voters)}`)));
   return h("section.card", table("Your polls", [
     ["Poll", (poll) => h("a.row-link", { href: `#/poll/${poll.id}` }, titleOf(poll))],
@@ -53,9 +54,9 @@ function pollList({ polls: all }) {
 
 export function pollsPage({ network, polls, demo }) {
   const create = async () => go(`poll/${await api("POST", "polls")}`);
-  const isNewcomer = polls.every(({ stage }) => stage === "draft");
+  const isNewcomer = may("run") && polls.every(({ stage }) => stage === "draft");
   return [
-    h("div.top", heading("Your polls", "Drafts are saved as you type."), h("div.actions",
+    h("div.top", heading("Your polls", may("run") && "Drafts are saved as you type."), may("run") && h("div.actions",
       button("new-roll", "", "New standing roll, for meetings", async () => go(`poll/${await api("POST", "rolls")}`)), button("new-poll", ".primary", "New poll", create))),
     live(async () => pollList(await get("home"))),
     isNewcomer && howItGoes(),

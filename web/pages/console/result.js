@@ -6,6 +6,7 @@ import { count, date } from "../explorer/format.js";
 import { card } from "../explorer/parts.js";
 import { api, get, openTab, save } from "./api.js";
 import { button, confirm, copy, live } from "./controls.js";
+import { may, me } from "./rights.js";
 
 export function resultTab({ poll: { id }, path, latest }) {
   const view = {};
@@ -44,8 +45,8 @@ const files = (id) => [button("report", "", "Printable report", () => openTab(`$
 
 function lockCard({ id }, release) {
   return card("Release", h("span.pill.warn", { id: "lock-state" }, "Locked"),
-    h("p.small", "Only you can read this result. Once you release it, anybody can read and check it."),
-    h("div.actions", button("release", ".primary", "Release", release), files(id)));
+    h("p.small", `Only ${me.shared ? "this console's owners, deputies and scrutineers" : "you"} can read this result. Once it is released, anybody can read and check it.`),
+    h("div.actions", may("run") && button("release", ".primary", "Release", release), files(id)));
 }
 
 const auditPills = { ok: ["good", "Passed"], faulty: ["bad", "Failed"], unavailable: ["warn", "Incomplete"], waiting: ["busy", "To come"] };

@@ -7,6 +7,7 @@ import { number } from "../explorer/format.js";
 import { bar } from "../explorer/parts.js";
 import { get } from "./api.js";
 import { live } from "./controls.js";
+import { may } from "./rights.js";
 import { quorumLine } from "./times.js";
 
 /** @typedef {import("./times.js").Status} Status */
@@ -59,6 +60,7 @@ export async function progressOf(poll, readResult) {
   if (stage === "failed") return poll.cancelled ? notice("warn", "Withdrawn") : [notice("warn", "No result", poll.failure), quorumLine(poll)];
   if (poll.archive.audit === "faulty") return notice("bad", "The audit found a fault", "Do not rely on this result.");
   if (poll.locked && stage === "complete") return notice("warn", "The result is locked", "It is shown here once the organiser releases it.");
+  if (poll.has_result && !may("read")) return notice("good", "The votes are counted", h("a", { href: poll.page, target: "_blank" }, "The result"));
   if (poll.has_result) {
     const { result, asked } = await readResult(poll);
     // The room has just seen the chair close it. And the network's count of voters includes those who have left.

@@ -1,7 +1,8 @@
 // Saves a draft as it is typed: one request at a time, and always the latest.
 
+import { h } from "../common/dom.js";
 import { Problem } from "./api.js";
-import { report } from "./controls.js";
+import { button, go, report } from "./controls.js";
 
 const retryMs = 3000;
 /** Each draft's latest change, and those that could not be saved. One draft's trouble holds up no other. */
@@ -26,13 +27,24 @@ async function drain() {
       complaints.get(draft)?.remove();
     } catch (error) {
       if (deleted.has(draft)) continue;
-      if (!shownDraft() || draft === shownDraft()) complaints.set(draft, report(error, { atFoot: true })); // no dialog edits a draft
+      if (!shownDraft() || draft === shownDraft()) complaints.set(draft, complain(error, draft));
       // Unless a later change has taken its place, this one is tried again.
       if (!wanted.has(draft)) failed.set(draft, work);
       setTimeout(() => failed.get(draft) === work && saveSoon(work, draft), retryMs);
     }
   }
   running = undefined;
+}
+
+function complain(error, draft) {
+  const message = report(error, { atFoot: true }); // no dialog edits a draft
+  const keep = async () => {
+    const copy = await error.keepCopy();
+    failed.delete(draft);
+    go(`poll/${copy}`);
+  };
+  if (error.keepCopy) message.querySelector(".notice > div").append(h("p", button("keep-copy", "", "Keep mine as a new draft", keep)));
+  return message;
 }
 
 /** Gives up the changes of a draft that has been deleted. */

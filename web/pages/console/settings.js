@@ -66,6 +66,7 @@ export async function settingsPage({ network }) {
           h("p.small", "Make one after each launch. It holds your keys, voters and mail password, encrypted. Whoever has it and its passphrase can vote for anybody."),
           h("div.actions", backupButton(".primary"), restoreButton())),
         await callbackCard(),
+        card("Team", null, h("p.small", "Deputies, a help desk and scrutineers can share this console."), h("div.actions", h("a.button", { href: "#/team" }, "Give roles"))),
         card("Network", null, facts(["Name", quoted(network.name)], ["Keeps ballots for", duration(network.retention_ms)]), h("pre", network.id),
           h("details", h("summary", "Has it moved?"), h("div.stack",
             form("add-address", "Add this address", addAddress, editing(moved, "moved").text("address", "Its new address", null, { required: true }))))),

@@ -7,6 +7,7 @@ import { api, get, openTab, Problem, save } from "./api.js";
 import { button, closeDialog, copy, dialog, editing, form, live } from "./controls.js";
 import { endingOf } from "./ending.js";
 import { whyWaiting } from "./invitations.js";
+import { may } from "./rights.js";
 import { membership } from "./standing.js";
 
 const selections = { all: "Everyone", "not-voted": "Not voted", voted: "Voted", failed: "Mail refused", "no-address": "No address" };
@@ -34,7 +35,9 @@ export function votersTab({ poll, path, latest, detail }) {
   const list = live(async () => {
     const { total, page, first, voters } = await get(`${path}/voters`, view);
     const last = first + voters.length;
-    const mend = (voter) => (!voter.voted || poll.plan.changes > 0) && !voter.revoked && !voter.left && button(`voter-${voter.id}`, ".slight", [poll.is_roll ? "Link or membership…" : "Resend or replace…", labelOf(voter)], () => voterDialog(voter, poll, path, latest));
+    const mend = (voter) => (!voter.voted || poll.plan.changes > 0) && !voter.revoked && !voter.left && (may("run")
+      ? button(`voter-${voter.id}`, ".slight", [poll.is_roll ? "Link or membership…" : "Resend or replace…", labelOf(voter)], () => voterDialog(voter, poll, path, latest))
+      : may("help") && voter.email && button(`resend-${voter.id}`, ".slight", ["Send the link again", labelOf(voter)], () => sendAgain(voter, path, latest)));
     return [
       h("div.filters", { role: "group", "aria-label": "Which voters" }, Object.entries(selections).filter(([selection]) => !poll.is_roll || !selection.endsWith("voted")).map(([selection, name]) =>
         h("button", { id: `only-${selection}`, onclick: change({ selection, page: 0 }), "aria-pressed": String(selection === view.selection) }, name))),
@@ -52,8 +55,8 @@ export function votersTab({ poll, path, latest, detail }) {
   return card(poll.is_roll ? "Members" : "Voters",
     h("div.actions",
       searchBox(poll.groups ? "Find a name or group" : "Find a voter", view, list.refresh),
-      button("save-list", "", "Save this list", () => save(`${poll.id}/voters/list`, view)),
-      open && button("add-voter", ".primary", poll.roll ? "Add a member" : "Add a voter", async () => addDialog(await latest(), path))),
+      may("read") && button("save-list", "", "Save this list", () => save(`${poll.id}/voters/list`, view)),
+      may("run") && open && button("add-voter", ".primary", poll.roll ? "Add a member" : "Add a voter", async () => addDialog(await latest(), path))),
     list,
   );
 }
@@ -117,15 +120,19 @@ function addDialog(poll, path) {
   ));
 }
 
+async function sendAgain(voter, path, latest) {
+  await api("POST", `${path}/resend`, { voter: voter.id });
+  closeDialog();
+  return `A message with the same link is waiting${whyWaiting(await latest(), await get("mail"))}`;
+}
+
 async function voterDialog(voter, poll, path, latest) {
   const { id } = poll;
   const asked = { voter: voter.id, email: voter.email ?? "" };
   const [ending, consent] = [await endingOf(poll), { no_address: false }];
   const resend = async () => {
     if (asked.email.trim() !== voter.email) throw new Problem("The same link goes only to the same address. To use the one that you have typed, replace the link.");
-    await api("POST", `${path}/resend`, asked);
-    closeDialog();
-    return `A message with the same link is waiting${whyWaiting(await latest(), await get("mail"))}`;
+    return sendAgain(voter, path, latest);
   };
   const replace = async () => {
     if (voter.email && !asked.email.trim() && !consent.no_address) throw new Problem(`With no address, ${voter.email} is erased, and they get no more mail. Type an address, or tick the box.`);
