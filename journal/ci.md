@@ -231,3 +231,16 @@ In the second, the rules' package started last and took 442 s under the detector
 
 The third had the machine to itself, and took 795 s. It failed on [a race in the product](bugs/rehearsal-in-one-batch.md).
 The fourth took 676 s, and failed on [a race in `TestConsole`](changed-tests.md#five-tests-that-the-first-runs-of-version-4s-ci-failed).
+
+## A seal that never came
+
+`.ci/run` failed on another machine, under the race detector: `TestEveryWayToAStateGivesTheSameKeys` waited a minute for a seal. Its gateway needs 3 s in which the ledger serves, and a second between two entries is an outage.
+
+| Tried | From the close to the total |
+|---|---|
+| Six copies under the detector on one core | sealed in 3 s, each time |
+| The jump of the clock lands up to 20 s after the close | sealed in 0.1 to 5.6 s |
+| Every sync takes 0.1, 0.4, 0.7, 1.1 or 1.5 s | about 6, 11, 42, 66 and 69 s |
+
+So want of processors alone does not do it, and a slow disk comes near the minute. We infer that the lanes stalled their one disk; the failure itself was not reproduced. The test is unchanged.
+The race lane now keeps its data in memory, since the first lane runs the same tests on the disk. Packages that only compute, which used most of the processors, run at the lowest priority (`.ci/yield`).
