@@ -75,7 +75,7 @@ func (r *Register) CallbackURL() (string, error) {
 // checkCalled keeps a poll from being deleted while a call is owed for it.
 func checkCalled(tx *store.Tables, p *Poll) error {
 	receiver, err := getReceiver(tx)
-	if err == nil && receiver.URL != "" && p.Number != 0 && !p.IsRoll && (p.Called == "" || p.CallbackTrouble != "") {
+	if err == nil && receiver.URL != "" && p.Number != 0 && !p.IsRoll && !p.IsElection && (p.Called == "" || p.CallbackTrouble != "") {
 		return Problem("Your server has not yet taken this poll's callback. Wait for that, or remove the callback under Settings.")
 	}
 	return err

@@ -24,6 +24,9 @@ func (d *Desk) Copy(id string) (string, error) {
 			copied = newRoll(copied.ID, p.Plan)
 		} else if p.Standing != nil {
 			copied.Plan, copied.Wording, copied.Roll, copied.InMeeting = p.Plan, p.Wording, p.Roll, p.InMeeting
+			if copied.IsElection = p.IsElection; p.PartOf != "" { // as a poll by itself, it would be open to every member
+				return Problem("This is one contest of an election. Duplicate the election, and remove the other contests from the copy.")
+			}
 			return tx.Polls.Put(copied)
 		}
 		voters, err := tx.Members.List(p, store.Present)

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/election"
 	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/organiser/actions"
 	"github.com/quorumglass/quorumglass/internal/organiser/backup"
@@ -54,6 +55,8 @@ type Config struct {
 	// Render lays out a checked result, by file extension. If it is nil, no result or archive is kept.
 	// Its "json" must have "unproved" if the result is.
 	Render func(*observing.Result) (map[string][]byte, error)
+	// RenderElection does so for an election. It is given the results by place, and the error of [election.Each] for those that are nil.
+	RenderElection func(*election.Election, []*observing.Result, error) (map[string][]byte, error)
 
 	// The command line lends these for one run. They are used in place of
 	// the desk's own, and are not stored.
@@ -205,6 +208,8 @@ func (d *Desk) RunMailing(ctx context.Context, id string) {
 	work.Go(func() { d.visit(ctx, d.watchCommittee) })
 	work.Go(func() { d.visit(ctx, (&caller{desk: d}).call) })
 	work.Go(func() { d.awaitResults(ctx) })
+	work.Go(func() { d.visitRows(ctx, true, d.tendElection) })
+	work.Go(func() { d.visitRows(ctx, true, d.keepElection) })
 	work.Go(func() { d.Outbox.Run(ctx, id) })
 	work.Go(func() {
 		for ; ctx.Err() == nil; rest(ctx, lookForResetEvery) {
@@ -214,11 +219,18 @@ func (d *Desk) RunMailing(ctx context.Context, id string) {
 	work.Wait()
 }
 
+// visit passes over elections' own rows, of which the network knows nothing.
 func (d *Desk) visit(ctx context.Context, do func(context.Context, *Poll)) {
+	d.visitRows(ctx, false, do)
+}
+
+func (d *Desk) visitRows(ctx context.Context, ofElections bool, do func(context.Context, *Poll)) {
 	for ctx.Err() == nil {
 		polls, _ := d.db.Polls.All() // if the disk fails, so does every page that shows them
 		for _, p := range polls {
-			do(ctx, p)
+			if p.IsElection == ofElections {
+				do(ctx, p)
+			}
 		}
 		rest(ctx, pace)
 	}
@@ -227,7 +239,16 @@ func (d *Desk) visit(ctx context.Context, do func(context.Context, *Poll)) {
 // moments holds when something was last done for each poll.
 type moments struct{ byPoll sync.Map }
 
-func (m *moments) note(id string) { m.byPoll.Store(id, time.Now()) }
+func (m *moments) note(id string) { m.noteAt(id, time.Now()) }
+
+func (m *moments) noteAt(id string, when time.Time) { m.byPoll.Store(id, when) }
+
+// last is zero if it never was.
+func (m *moments) last(id string) time.Time {
+	stored, _ := m.byPoll.Load(id)
+	when, _ := stored.(time.Time)
+	return when
+}
 
 func (m *moments) forget(id string) { m.byPoll.Delete(id) }
 

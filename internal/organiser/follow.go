@@ -87,6 +87,9 @@ func (d *Desk) Refresh(ctx context.Context, id string) error {
 	if err != nil || p.Number == 0 {
 		return err
 	}
+	if p.IsElection {
+		return d.refreshElection(id)
+	}
 	c, err := d.connect()
 	if err != nil {
 		return err

@@ -206,7 +206,11 @@ func readRoll(tx *store.Tables, p *Poll) (*Import, error) {
 	if p.Reading.RoundWeights > 0 {
 		in.roll = in.roll.Rounded(int(p.Reading.RoundWeights))
 	}
-	in.sumUp(cmp.Or(int(p.Plan.GroupMinimum), defaultGroupMinimum))
+	if p.ForElection != "" { // whose groups say who may vote, and get no results of their own unless asked
+		in.sumUp(0)
+	} else {
+		in.sumUp(cmp.Or(int(p.Plan.GroupMinimum), defaultGroupMinimum))
+	}
 	return in, nil
 }
 

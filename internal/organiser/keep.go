@@ -130,10 +130,7 @@ func (d *Desk) putResult(p *Poll, result *observing.Result) error {
 		return err
 	}
 	outlived := result.Unproved
-	if p.HasResult && outlived && d.wasProved(p.ID) { // it is the same end, so only the gateways' counts are new
-		result.Unproved = false
-		result.Trusted = slices.DeleteFunc(result.Trusted, func(what string) bool { return what == evidence.TrustedCounts })
-	}
+	d.recallProofs(p, result)
 	forms, err := d.config.Render(result)
 	if err != nil {
 		return err
@@ -158,6 +155,14 @@ func (d *Desk) putResult(p *Poll, result *observing.Result) error {
 		}
 		return err
 	})
+}
+
+// recallProofs is for a result that is read again after the retention. It is the same end, so only the gateways' counts are new.
+func (d *Desk) recallProofs(p *Poll, result *observing.Result) {
+	if p.HasResult && result.Unproved && d.wasProved(p.ID) {
+		result.Unproved = false
+		result.Trusted = slices.DeleteFunc(result.Trusted, func(what string) bool { return what == evidence.TrustedCounts })
+	}
 }
 
 // wasProved goes by the saved result itself, which an earlier version may have written.

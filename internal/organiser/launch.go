@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/election"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/organiser/store"
@@ -29,6 +30,9 @@ func (d *Desk) Launch(ctx context.Context, id string, most uint64) error {
 	}
 	if p.IsRoll {
 		return d.launchRoll(ctx, c, key, p)
+	}
+	if p.IsElection {
+		return d.beginElection(ctx, c, key, p, most)
 	}
 	proposed, err := d.proposalFor(p, c.Genesis(), key)
 	if err != nil {
@@ -105,6 +109,9 @@ func (d *Desk) registrar(p *Poll) ed25519.PrivateKey {
 
 // Cancel ends a poll in which nobody has voted.
 func (d *Desk) Cancel(ctx context.Context, id string) error {
+	if d.isElection(id) {
+		return d.steerElection(ctx, id, (*election.Election).Cancel)
+	}
 	return d.cancel(ctx, id, "A poll cannot be cancelled once somebody has voted.")
 }
 
@@ -132,6 +139,9 @@ func (d *Desk) asRequester(ctx context.Context, id string, act func(context.Cont
 	p, err := d.db.Polls.Get(id)
 	if err != nil {
 		return err
+	}
+	if p.IsElection { // which has its first contest's number
+		return Problem("That cannot be done to a whole election.")
 	}
 	job, err := c.AnyRecord(ctx, p.Number)
 	if err != nil {

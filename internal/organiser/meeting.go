@@ -185,6 +185,9 @@ func (d *Desk) findLaunch(ctx context.Context, c *client.Client, p *Poll, accoun
 // AwaitOpening notes a launched poll's key as soon as there is one, where [Desk.Run] would take a few seconds more.
 func (d *Desk) AwaitOpening(ctx context.Context, id string) error {
 	p, err := d.db.Polls.Get(id)
+	if err == nil && p.IsElection {
+		return d.awaitElection(ctx, p)
+	}
 	if err != nil || p.Stage() != Opening {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/election"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
@@ -15,6 +16,11 @@ import (
 
 // Extend puts off an open poll's close.
 func (d *Desk) Extend(ctx context.Context, id string, closes time.Time) error {
+	if d.isElection(id) {
+		return d.steerElection(ctx, id, func(e *election.Election, ctx context.Context, c *organising.Client, key ed25519.PrivateKey) error {
+			return e.Extend(ctx, c, key, closes)
+		})
+	}
 	return d.moveClose(ctx, id, func(ctx context.Context, c *client.Client, key ed25519.PrivateKey, number uint64) (*api.Job, error) {
 		return organising.New(c).Extend(ctx, key, number, closes)
 	})
@@ -22,6 +28,9 @@ func (d *Desk) Extend(ctx context.Context, id string, closes time.Time) error {
 
 // CloseNow closes a poll as soon as the network allows.
 func (d *Desk) CloseNow(ctx context.Context, id string) error {
+	if d.isElection(id) {
+		return d.steerElection(ctx, id, (*election.Election).CloseNow)
+	}
 	return d.moveClose(ctx, id, func(ctx context.Context, c *client.Client, key ed25519.PrivateKey, number uint64) (*api.Job, error) {
 		return organising.New(c).CloseNow(ctx, key, number)
 	})

@@ -162,7 +162,7 @@ func openPolls(tx *store.Tables, front *Poll, unsealed []*api.Job) (open []rollc
 func pollsUnderWay(tx *store.Tables, p *Poll) ([]*Poll, error) {
 	polls, err := tx.Polls.OnRoll(p)
 	slices.Reverse(polls)
-	return slices.DeleteFunc(polls, func(p *Poll) bool { return p.IsRoll || p.Stage() == Draft || p.HasClosed() }), err
+	return slices.DeleteFunc(polls, func(p *Poll) bool { return p.IsRoll || p.IsElection || p.Stage() == Draft || p.HasClosed() }), err
 }
 
 // unknownPolls returns those that another copy of the store has launched. That changes no member, so this copy still passes for the latest.

@@ -71,6 +71,18 @@ func (d *Desk) Delete(id string) error { return d.delete(id, false) }
 func (d *Desk) DeleteUnreleased(id string) error { return d.delete(id, true) }
 
 func (d *Desk) delete(id string, evenIfLocked bool) error {
+	p, err := d.db.Polls.Get(id)
+	if err != nil {
+		return err
+	}
+	if p.PartOf != "" {
+		return Problem("This is one contest of an election, and is deleted only with that.")
+	}
+	if p.IsElection && p.Standing.Number == 0 { // its members' file goes too, unless a copy of the election needs it
+		if rows, err := d.db.Polls.OnRoll(p); err == nil && len(rows) == 2 {
+			id = p.Standing.Front
+		}
+	}
 	return d.db.Delete(id, func(tx *store.Tables, polls []*Poll) error {
 		// The log loses its names with their roll, so one who could have misused links cannot do that.
 		if slices.ContainsFunc(polls, func(p *Poll) bool { return p.Stage() != Draft }) && !d.by.May(staff.Own) {

@@ -15,8 +15,20 @@ func archiveAwaitsRelease(p *Poll) bool {
 	return p.Released && (!a.Released || a.Stale) && a.Trouble == "" && a.TriedMs <= a.UntilMs
 }
 
-// Release makes a locked result public, for good.
+// Release makes a locked result public, for good. An election's are released together.
 func (d *Desk) Release(ctx context.Context, id string) error {
+	switch p, err := d.db.Polls.Get(id); {
+	case err != nil:
+		return err
+	case p.IsElection:
+		return d.releaseElection(ctx, id)
+	case p.PartOf != "":
+		return Problem("This is one contest of an election. Release them all together, on the election's page.")
+	}
+	return d.release(ctx, id)
+}
+
+func (d *Desk) release(ctx context.Context, id string) error {
 	return d.asRequester(ctx, id, func(_ context.Context, c *client.Client, key ed25519.PrivateKey, number uint64) error {
 		ctx, cancel := client.WithStallTimeout(ctx, longPatience) // the dealings take megabytes
 		defer cancel()

@@ -33,7 +33,7 @@ func (d *Desk) lookForReset(ctx context.Context) {
 // log has kept the poll's end, the reset has failed it, and who had voted must be read again.
 func (d *Desk) forgetLost(c *client.Client, p *Poll) (*Poll, error) {
 	reset := c.LastReset()
-	if reset.IsZero() || p.Number == 0 || p.ResetMs >= reset.UnixMilli() || p.Number > uint64(reset.UnixMilli()) {
+	if reset.IsZero() || p.Number == 0 || p.IsElection || p.ResetMs >= reset.UnixMilli() || p.Number > uint64(reset.UnixMilli()) {
 		return p, nil
 	}
 	d.refreshed.forget(p.ID)

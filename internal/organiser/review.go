@@ -130,6 +130,8 @@ func (d *Desk) CheckFit(id string) error {
 	in, err := readRoll(d.db.Tables, p)
 	switch {
 	case err != nil, p.IsRoll:
+	case p.IsElection:
+		_, err = d.draftElection(p, c.Genesis(), key, time.Now())
 	case p.Standing != nil:
 		_, err = d.proposeOnRoll(p, c.Genesis())
 	case in == nil || len(in.roll) == 0:
@@ -232,6 +234,8 @@ type Review struct {
 	// Refundable is the part of the price that comes back if the poll fails.
 	Refundable uint64 `json:"refundable"`
 	Odds       string `json:"odds"`
+	// Contests are an election's. Its Voters are those of the largest, and Distinctive counts those whose votes may show.
+	Contests []ContestReview `json:"contests,omitempty"`
 }
 
 // maxPageNumber is the most that a page can send back exactly.
@@ -251,6 +255,9 @@ func (d *Desk) Review(ctx context.Context, id string) (*Review, error) {
 	}
 	if p.IsRoll {
 		return d.reviewRoll(ctx, c, p)
+	}
+	if p.IsElection {
+		return d.reviewElection(ctx, c, key, p)
 	}
 	proposed, err := d.proposalFor(p, c.Genesis(), key)
 	if err != nil {
@@ -299,6 +306,11 @@ func (d *Desk) DraftDigest(id string) (string, error) {
 	}
 	file, err := d.db.Files.Get(id, store.RollFile)
 	digest := sha256.New()
+	if p.IsElection && err == nil { // whose members are in its roll's draft
+		var ofRoll string
+		ofRoll, err = d.DraftDigest(p.Standing.Front)
+		fmt.Fprintln(digest, ofRoll)
+	}
 	json.NewEncoder(digest).Encode([]any{p.Plan, p.Reading, sha256.Sum256(file)}) // they are stored as JSON, so this cannot fail
 	return fmt.Sprintf("%x", digest.Sum(nil)), err
 }

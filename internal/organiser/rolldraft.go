@@ -1,6 +1,7 @@
 package organiser
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"strings"
@@ -39,6 +40,9 @@ func firstMembers(tx *store.Tables, p *Poll) (*Import, *roll.List, error) {
 		return nil, nil, err
 	}
 	members, err := roll.NewList(roll.Whole(in.roll, in.Form), roll.Decisions{GroupsAsWritten: true})
+	if layout := p.Reading.Layout; err == nil && p.ForElection != "" && layout.Header && len(members.Groups) == 1 { // which is otherwise called only Group
+		members.Groups[0].Name = cmp.Or(in.Top[0].Cell(layout.Groups()[0]), members.Groups[0].Name)
+	}
 	return in, members, err
 }
 

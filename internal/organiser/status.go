@@ -112,6 +112,8 @@ func summaryOf(p *Poll) Status {
 	if s.Stage == Voting {
 		s.EndedLinksChange = spec.GetChanges() > 0 && !job.NeedsCurrentPass(1)
 		_, s.LatestCloseMs = spec.CloseRange()
+	}
+	if s.Stage == Voting && !p.IsElection {
 		s.CannotClose = Explain(organising.CheckEarlyClose(job, time.Now()))
 	}
 	if p.Standing != nil {

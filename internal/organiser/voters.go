@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
-	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/organiser/store"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
@@ -69,7 +68,8 @@ func votersAmong(p *Poll, members []Voter, shifts map[uint32]rollchange.Shift) [
 		}
 	}
 	slices.SortFunc(members, func(a, b Voter) int { return cmp.Compare(a.ID, b.ID) })
-	return slices.DeleteFunc(members, func(v Voter) bool { return v.Weight == 0 || !v.IsAdmitted(p.Job.Spec()) })
+	admits := p.Admission()
+	return slices.DeleteFunc(members, func(v Voter) bool { return v.Weight == 0 || !admits(v.Group) })
 }
 
 // corrections turn counts of the present members into counts of the poll's voters.
@@ -87,7 +87,8 @@ func corrections(shifts map[uint32]rollchange.Shift) (all []store.VoterCount) {
 
 // admittedTo leaves out the groups that a contest does.
 func admittedTo(p *Poll, counts []store.VoterCount) []store.VoterCount {
-	return slices.DeleteFunc(counts, func(c store.VoterCount) bool { return !roll.Voter{Group: c.Group}.IsAdmitted(p.Job.Spec()) })
+	admits := p.Admission()
+	return slices.DeleteFunc(counts, func(c store.VoterCount) bool { return !admits(c.Group) })
 }
 
 // standingVoters is how many voters a standing roll or one of its polls has.
@@ -98,5 +99,5 @@ func standingVoters(p *Poll, shifts map[uint32]rollchange.Shift) int {
 	if p.Admitted.Voters > 0 && p.LacksHistory() {
 		return int(p.Admitted.Voters)
 	}
-	return max(p.ListedVoters(shifts), int(p.Job.GetTurnout().GetBallots()))
+	return max(p.ListedVoters(shifts)-p.Election.Outsiders, int(p.Job.GetTurnout().GetBallots()))
 }

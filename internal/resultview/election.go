@@ -5,13 +5,12 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 
-	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client/election"
 	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
@@ -47,7 +46,7 @@ func NewElection(e *election.Election) Election {
 	for _, contest := range e.Contests {
 		shown := Contest{Summary: Summary{Title: display.Plain(contest.Title), Stage: "NotLaunched", Weight: "0"}}
 		if contest.Job != nil {
-			shown = Contest{Summarize(contest.Job), DescribeElectorate(contest.Job.Spec())}
+			shown = Contest{Summarize(contest.Job), plan.DescribeElectorate(contest.Job.Spec())}
 		}
 		v.Contests = append(v.Contests, shown)
 	}
@@ -66,20 +65,6 @@ func (v Election) WriteText(w io.Writer) {
 			}
 		}
 	})
-}
-
-// DescribeElectorate says who may vote in a poll of a standing roll.
-func DescribeElectorate(spec *api.JobSpec) string {
-	var limits []string
-	for _, limit := range spec.GetElectorate().GetLimits() {
-		breakdown := spec.Breakdowns[limit.Breakdown]
-		var groups []string
-		for _, group := range limit.Groups {
-			groups = append(groups, breakdown.Groups[group])
-		}
-		limits = append(limits, breakdown.Name+": "+strings.Join(groups, " or "))
-	}
-	return display.Plain(cmp.Or(strings.Join(limits, ", and "), "all members"))
 }
 
 // An ElectionResult has each contest's, or why it has none.

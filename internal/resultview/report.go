@@ -10,6 +10,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 )
 
 //go:embed report.html
@@ -49,7 +50,7 @@ func reportOf(result *observing.Result) map[string]any {
 		"Result": v, "Spec": job.Spec(), "ShutOut": shutOut.String(), "Revoked": job.GetFinal().GetRoll().GetRevoked(),
 		"Turnout":  fmt.Sprintf("%.1f%%", 100*float64(v.Ballots)/float64(max(v.Voters, 1))),
 		"Weighing": weighing(v.Ballots, v.Weight), "Quorum": v.QuorumNote(),
-		"Closed": display.LocalTime(display.LedgerTime(job.ClosesMs())), "Moves": v.Moves.Sentences(), "For": DescribeElectorate(job.Spec()),
+		"Closed": display.LocalTime(display.LedgerTime(job.ClosesMs())), "Moves": v.Moves.Sentences(), "For": plan.DescribeElectorate(job.Spec()),
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorumglass/quorumglass/internal/cli/command"
+	"github.com/quorumglass/quorumglass/internal/net/client/election"
 	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/console"
@@ -144,7 +145,7 @@ func WithDesk(dir string, keys store.Keys, use func(desk *organiser.Desk, dir st
 	if err != nil {
 		return err
 	}
-	desk, err := organiser.Open(organiser.Config{Path: path, Keys: keys, Render: renderResult})
+	desk, err := organiser.Open(organiser.Config{Path: path, Keys: keys, Render: renderResult, RenderElection: renderElection})
 	if err != nil {
 		return err
 	}
@@ -164,6 +165,13 @@ func renderResult(result *observing.Result) (map[string][]byte, error) {
 		forms["blt"] = asBLT.Bytes()
 	}
 	return forms, err
+}
+
+func renderElection(e *election.Election, results []*observing.Result, failure error) (map[string][]byte, error) {
+	v := resultview.NewElectionResult(e, results, failure)
+	var asCSV, asHTML bytes.Buffer
+	err := errors.Join(v.WriteCSV(&asCSV), v.WriteReport(&asHTML))
+	return map[string][]byte{"csv": asCSV.Bytes(), "html": asHTML.Bytes()}, err
 }
 
 // openBrowser goes by way of a private file, since other users can see a command's

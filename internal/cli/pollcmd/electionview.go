@@ -44,7 +44,7 @@ func newElectionQuoteView(d *election.Draft, quotes election.Quotes, forRoll uin
 	for i, quote := range quotes {
 		spec, voters := quote.Spec, d.Requests[i].Voters
 		terms := append(describeQuote(quote, voters).Terms,
-			plan.Term{Name: "For", Text: resultview.DescribeElectorate(spec)}, plan.Term{Name: "Fewest ballots", Text: fmt.Sprint(spec.MinBallots)})
+			plan.Term{Name: "For", Text: plan.DescribeElectorate(spec)}, plan.Term{Name: "Fewest ballots", Text: fmt.Sprint(spec.MinBallots)})
 		v.Contests = append(v.Contests, contestQuoteView{spec.Title, voters.Voters, spec.MinBallots, terms, quote.Fee, quote.Charge, quote.Total()})
 	}
 	return v

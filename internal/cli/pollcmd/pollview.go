@@ -99,7 +99,7 @@ func newPollView(job *api.Job) pollView {
 	v.Opens, v.EarliestClose, v.LatestClose = display.LedgerTime(spec.GetOpensMs()), display.LedgerTime(earliest), display.LedgerTime(latest)
 	v.Moves, v.Changes, v.Roll = organising.Moves(job), spec.GetChanges(), spec.GetRoll()
 	if v.HasLock = spec.Locked(); spec.GetElectorate() != nil {
-		v.For = resultview.DescribeElectorate(spec)
+		v.For = plan.DescribeElectorate(spec)
 	}
 	if v.Opens.After(v.Opened) { // when it got its key is then of no interest
 		v.Opened = time.Time{}

@@ -200,3 +200,17 @@ func CheckGroups(breakdowns []*api.Breakdown, columns []string) error {
 	}
 	return fmt.Errorf("%w: %s", err, strings.Join(sizes, ", "))
 }
+
+// DescribeElectorate says who may vote in a poll of a standing roll.
+func DescribeElectorate(spec *api.JobSpec) string {
+	var limits []string
+	for _, limit := range spec.GetElectorate().GetLimits() {
+		breakdown := spec.Breakdowns[limit.Breakdown]
+		var groups []string
+		for _, group := range limit.Groups {
+			groups = append(groups, breakdown.Groups[group])
+		}
+		limits = append(limits, breakdown.Name+": "+strings.Join(groups, " or "))
+	}
+	return display.Plain(cmp.Or(strings.Join(limits, ", and "), "all members"))
+}

@@ -60,6 +60,8 @@ type Poll struct {
 	// Unweighted counts each member of a standing roll once, and Ungrouped gives no results by its groups.
 	Unweighted bool `yaml:"-" json:"unweighted,omitempty"`
 	Ungrouped  bool `yaml:"-" json:"ungrouped,omitempty"`
+	// Contests are only in a console's draft of an election, which has no Questions.
+	Contests []Entry `yaml:"-" json:"contests,omitempty"`
 
 	// now is the moment from which its times count. Zero is the present.
 	now time.Time

@@ -3,8 +3,6 @@ package store
 import (
 	"slices"
 	"time"
-
-	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
 // Messages has each message that was queued for a voter, and what became of it.
@@ -98,14 +96,14 @@ func (t Messages) queue(poll, kind, condition string, args ...any) (int64, error
 	return result.RowsAffected()
 }
 
-// outsiders returns the groups that a contest does not admit, who get none of its mail.
+// outsiders returns the groups that a contest or a whole election does not admit, who get none of its mail.
 func (t Messages) outsiders(poll string) ([]string, error) {
 	p, err := Polls(t).Get(poll)
-	if err != nil || p.Job.Spec().GetElectorate() == nil {
+	if err != nil || (p.Job.Spec().GetElectorate() == nil && !p.IsElection) {
 		return nil, err
 	}
 	groups, err := column[string](t.s, "SELECT DISTINCT grouping FROM members WHERE roll = ?", p.rollID)
-	return slices.DeleteFunc(groups, func(group string) bool { return roll.Voter{Group: group}.IsAdmitted(p.Job.Spec()) }), err
+	return slices.DeleteFunc(groups, p.Admission()), err
 }
 
 // skipUsedIDs moves the messages' ids on to the time. A Message-ID is made from one, and a mailbox drops what it takes

@@ -57,6 +57,8 @@ type Poll struct {
 	MarkedAside bool `json:"set_aside,omitempty"`
 	// CallbackURL is only in a register. A console has one for all its polls.
 	CallbackURL string `json:"callback_url,omitempty"`
+	// Election is empty unless the row IsElection.
+	Election Election `json:"election,omitzero"`
 
 	// Job is Record as it is read. Change it with [Poll.SetJob].
 	Job *api.Job `json:"-"`
@@ -67,6 +69,12 @@ type Public struct {
 	ID string `json:"id"`
 	// IsRoll marks a standing roll's own row.
 	IsRoll bool `json:"is_roll,omitempty"`
+	// IsElection marks an election's own row. PartOf is the id of that row in each of its contests, which has its Place in the ballot, from 0.
+	IsElection bool   `json:"is_election,omitempty"`
+	PartOf     string `json:"part_of,omitempty"`
+	Place      int    `json:"place,omitempty"`
+	// ForElection is the id of the election whose draft a standing roll was begun with.
+	ForElection string `json:"for_election,omitempty"`
 	// InMeeting marks a poll that a chair opens and closes in front of a room.
 	InMeeting bool `json:"in_meeting,omitempty"`
 	// Number is the network's, once the poll is launched.
@@ -93,7 +101,7 @@ type Public struct {
 // Stage goes by what was last heard from the network, and by the clock.
 func (p *Poll) Stage() Stage {
 	switch stage := p.Job.GetStage(); {
-	case p.Request != nil:
+	case p.Request != nil, p.Election.Launching:
 		return Launching
 	case p.Number == 0:
 		return Draft
@@ -161,6 +169,9 @@ func (p *Poll) IsOver() bool {
 
 // LacksTurnout reports whether the poll's record counts voters who are not marked.
 func (p *Poll) LacksTurnout() bool {
+	if p.IsElection {
+		return p.Election.Unread
+	}
 	turnout := p.Job.GetTurnout()
 	return p.Batches < turnout.GetBatches() || (p.Job.Boxed() && p.Marked < turnout.GetBallots())
 }

@@ -149,14 +149,14 @@ func (s *Store) Set(id string, edit func(*Poll)) error {
 	})
 }
 
-// Delete forgets a poll with its own roll, or a standing roll with all its polls, unless check refuses those polls.
+// Delete forgets a poll with its own roll, an election with its contests, or a standing roll with all its polls, unless check refuses those polls.
 func (s *Store) Delete(id string, check func(*Tables, []*Poll) error) error {
 	err := s.transact(func(tx *sql.Tx) error {
 		p, err := Polls{tx}.Get(id)
 		if err != nil {
 			return err
 		}
-		const which = "WHERE id = ? OR (? AND roll = ?)"
+		const which = "WHERE ?1 IN (id, record ->> 'part_of') OR (?2 AND roll = ?3)"
 		polls, err := Polls{tx}.where(which, id, p.IsRoll, p.rollID)
 		if err != nil {
 			return err

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -40,7 +41,12 @@ type Contest struct {
 	Title   string
 	Job     *api.Job
 	Details *api.Details
+	// Voters is set only by a launch.
+	Voters organising.Size
 }
+
+// IsMissing reports whether it has no poll, or one that got no key. The next run of its launch would pay for it.
+func (c Contest) IsMissing() bool { return c.Job == nil || neverOpened(c.Job) }
 
 // Of returns the election that a poll's details name, with only that poll filled in. It returns nil if they name none.
 func Of(job *api.Job, details *api.Details) *Election {

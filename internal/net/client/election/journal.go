@@ -45,6 +45,9 @@ func OpenJournal(data []byte, save func(data []byte) error) (*Journal, error) {
 	return j, nil
 }
 
+// UseNonce gives the election one that its caller can make again, in place of a random one. It must be the same at every try.
+func (j *Journal) UseNonce(nonce records.Nonce) { j.kept.Nonce = nonce }
+
 // Now is the moment from which a draft is to count times such as "48h", so that every try gives the same.
 func (j *Journal) Now() time.Time { return j.kept.Began.Local() }
 

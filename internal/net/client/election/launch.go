@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
@@ -22,6 +24,8 @@ type Launch struct {
 	Client           *organising.Client
 	Payer, Registrar ed25519.PrivateKey
 	Journal          *Journal
+	// Found, if set, is what [Seek] gave. Its contests are not paid for again, though the journal may lack them.
+	Found *Election
 	// Limit bounds the wait for one step.
 	Limit func(context.Context) (context.Context, context.CancelFunc)
 }
@@ -53,12 +57,20 @@ func (l Launch) Request(ctx context.Context, d *Draft) (*Election, error) {
 	if err := l.checkSameDraft(d); err != nil {
 		return nil, err
 	}
+	if l.Found != nil && !proto.Equal(l.Found.message, e.message) {
+		return nil, ErrOtherDraft
+	}
 	if !l.Journal.HasContests() {
 		l.Journal.kept.Closes = d.Closes()
 	}
 	var failure error
 	for place, r := range d.Requests {
 		saved, contest := note{l.Journal, place}, &e.Contests[place]
+		contest.Voters = r.Voters
+		if l.Found != nil && !l.Found.Contests[place].IsMissing() {
+			contest.Job, contest.Details = l.Found.Contests[place].Job, l.Found.Contests[place].Details
+			continue
+		}
 		if failure != nil && (saved.Saved() == nil || api.ReasonOf(failure).Retryable()) {
 			continue
 		}
