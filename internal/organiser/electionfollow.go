@@ -171,13 +171,19 @@ func (d *Desk) Contests(id string) ([]ContestStatus, error) {
 	}
 	all := make([]ContestStatus, len(rows))
 	for place, row := range rows {
-		if all[place].Title, all[place].Missing = e.Contests[place].Title, e.Contests[place].IsMissing(); row != nil {
-			shown, err := d.summaries([]*Poll{row}, nil)
-			if err != nil {
-				return nil, err
-			}
-			all[place].Status, all[place].For = shown[0], plan.DescribeElectorate(row.Job.Spec())
+		if all[place] = contestStatus(e.Contests[place], row); row != nil {
+			all[place].Presence, all[place].Danger = d.lookout.report(row)
 		}
 	}
 	return all, nil
+}
+
+// contestStatus counts its voters as the log does, and so as its result will. The row may be nil.
+func contestStatus(contest election.Contest, row *Poll) ContestStatus {
+	s := ContestStatus{Status: Status{Title: contest.Title}, Missing: contest.IsMissing()}
+	if row != nil {
+		s.Status, s.For = summaryOf(row), plan.DescribeElectorate(row.Job.Spec())
+		s.Voters, s.Plan, s.Wording = int(row.Job.Voters()), plan.Poll{}, Wording{} // which the page would be sent for each, every few seconds
+	}
+	return s
 }

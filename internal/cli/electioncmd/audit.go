@@ -87,30 +87,37 @@ It exits with 0 if all holds, 6 if it finds a fault, and 4 if it lacks something
 	cmd.Flags().BoolVar(&quick, "quick", false, "take the sums on trust, and fetch no dealings or ballots")
 	cmd.Flags().BoolVar(&unlock, "unlock", false, "open locked results with their organiser's --key")
 	return command.User(cmd, func(ctx context.Context, s *command.Session, args []string) (err error) {
-		options := auditcmd.Options(s, nil)
-		if quick {
-			options.Depth = audit.Quick
-		}
-		if unlock {
-			if options.Organiser, err = s.Key(); err != nil {
-				return err
-			}
-		}
 		targets, err := targetsIn(ctx, s, args[0])
 		if err != nil {
 			return err
 		}
-		var reports []*audit.Report
-		for _, target := range targets {
-			report, err := auditcmd.Run(ctx, s, target, options)
-			if err != nil {
-				return fmt.Errorf("%s: %w", target, err)
-			}
-			reports = append(reports, report)
+		reports, err := auditAll(ctx, s, targets, quick, unlock)
+		if err != nil {
+			return err
 		}
 		v, failure := judge(reports, quick)
 		return cmp.Or(s.Print(v), failure)
 	})
+}
+
+func auditAll(ctx context.Context, s *command.Session, targets []string, quick, unlock bool) (reports []*audit.Report, err error) {
+	options := auditcmd.Options(s, nil)
+	if quick {
+		options.Depth = audit.Quick
+	}
+	if unlock {
+		if options.Organiser, err = s.Key(); err != nil {
+			return nil, err
+		}
+	}
+	for _, target := range targets {
+		report, err := auditcmd.Run(ctx, s, target, options)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", target, err)
+		}
+		reports = append(reports, report)
+	}
+	return reports, nil
 }
 
 // targetsIn returns the numbers of an election's polls, or the archives in a folder.
@@ -145,6 +152,8 @@ type auditView struct {
 	// Findings are of the election as a whole.
 	Findings []string       `json:"findings"`
 	Contests []command.View `json:"contests"`
+
+	election *election.Election
 }
 
 // judge returns an error unless the verdict is OK.
@@ -181,7 +190,7 @@ func judge(reports []*audit.Report, quick bool) (v auditView, _ error) {
 		}
 	}
 	if e != nil {
-		v.ElectionName = resultview.NameOf(e)
+		v.ElectionName, v.election = resultview.NameOf(e), e
 		for _, contest := range e.Contests {
 			if contest.Job == nil {
 				lacks = append(lacks, api.Refuse(api.Reason_REASON_UNAVAILABLE, "there is no poll here for the contest %q", contest.Title))

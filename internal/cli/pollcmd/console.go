@@ -156,9 +156,9 @@ func WithDesk(dir string, keys store.Keys, use func(desk *organiser.Desk, dir st
 // renderResult gives what "quorumglass results" prints, in each format.
 func renderResult(result *observing.Result) (map[string][]byte, error) {
 	v := resultview.New(result)
-	var asJSON, asCSV, asHTML bytes.Buffer
-	err := errors.Join(command.WriteJSON(&asJSON, v), v.WriteCSV(&asCSV), resultview.WriteReport(&asHTML, result))
-	forms := map[string][]byte{"json": asJSON.Bytes(), "csv": asCSV.Bytes(), "html": asHTML.Bytes()}
+	var asJSON, asCSV, asHTML, asLine bytes.Buffer
+	err := errors.Join(command.WriteJSON(&asJSON, v), v.WriteCSV(&asCSV), resultview.WriteReport(&asHTML, result), command.WriteJSON(&asLine, resultview.Certify(result)))
+	forms := map[string][]byte{"json": asJSON.Bytes(), "csv": asCSV.Bytes(), "html": asHTML.Bytes(), resultview.CertifiedForm: asLine.Bytes()}
 	if result.Precincts != nil {
 		var asBLT bytes.Buffer
 		err = errors.Join(err, resultview.WriteBLT(&asBLT, result))

@@ -99,7 +99,7 @@ func (c *Console) resultFile(w http.ResponseWriter, r call) error {
 
 // A report is saved with the result, before the audit. So it says what it takes on trust, and the audit's finding replaces that.
 var (
-	trustSection = regexp.MustCompile(`(?s)<section id="trust">.*</section>`)
+	trustSection = regexp.MustCompile(`(?s)<section id="trust">.*?</section>`)
 	findings     = map[audit.Verdict]string{
 		audit.OK:     `<p>The organiser's computer has also audited the poll's archive, vote by encrypted vote, and found no fault. Whoever has the archive can do the same, with <code>quorumglass&nbsp;audit</code>.</p>`,
 		audit.Faulty: `<p class="warning">The organiser's computer has audited the poll's archive, and found a fault. Do not rely on these figures.</p>`,

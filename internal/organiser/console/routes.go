@@ -20,6 +20,7 @@ func (c *Console) routes() []route {
 		c.mailRoutes(),
 		c.voterRoutes(),
 		c.meetingRoutes(),
+		c.electionRoutes(),
 		c.fileRoutes(),
 		c.teamRoutes(),
 	)

@@ -48,9 +48,22 @@ func (c *Client) GetRoll(ctx context.Context, id uint64) (*VoterRoll, error) {
 
 // UpdateRoll is [Client.GetRoll], but fetches only the changes since a roll was read.
 func (c *Client) UpdateRoll(ctx context.Context, known *VoterRoll) (*VoterRoll, error) {
+	return c.readRoll(ctx, known, math.MaxUint64)
+}
+
+// RollAt returns a roll as it was at one revision.
+func (c *Client) RollAt(ctx context.Context, id, revision uint64) (*VoterRoll, error) {
+	roll, err := c.readRoll(ctx, &VoterRoll{VoterRoll: &api.VoterRoll{Id: id}}, revision)
+	if err == nil && roll.Revision != revision {
+		return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "no gateway proves revision %d of roll %d yet", revision, id)
+	}
+	return roll, err
+}
+
+func (c *Client) readRoll(ctx context.Context, known *VoterRoll, upTo uint64) (*VoterRoll, error) {
 	return client.Ask(ctx, c.Client, client.Question[*VoterRoll]{
 		First:    rand.Uint64(),
-		Put:      func(ctx context.Context, g *client.Gateway) (*VoterRoll, error) { return c.rollFrom(ctx, g, known) },
+		Put:      func(ctx context.Context, g *client.Gateway) (*VoterRoll, error) { return c.rollFrom(ctx, g, known, upTo) },
 		Doubt:    client.Always[*VoterRoll],
 		Thorough: true,
 		Merge: func(a, b *VoterRoll) *VoterRoll {
@@ -62,7 +75,7 @@ func (c *Client) UpdateRoll(ctx context.Context, known *VoterRoll) (*VoterRoll, 
 	})
 }
 
-func (c *Client) rollFrom(ctx context.Context, g *client.Gateway, known *VoterRoll) (*VoterRoll, error) {
+func (c *Client) rollFrom(ctx context.Context, g *client.Gateway, known *VoterRoll, upTo uint64) (*VoterRoll, error) {
 	roll := &VoterRoll{proto.CloneOf(known.VoterRoll), map[uint32]uint32{}, maps.Clone(known.RaisedAt), maps.Clone(known.Previous)}
 	maps.Copy(roll.Generations, known.Generations)
 	for {
@@ -79,10 +92,12 @@ func (c *Client) rollFrom(ctx context.Context, g *client.Gateway, known *VoterRo
 			roll.VoterRoll = shown.Made
 		}
 		for _, change := range shown.Changes {
-			roll.apply(change)
+			if change.Revision <= upTo {
+				roll.apply(change)
+			}
 		}
 		switch {
-		case roll.Revision >= response.GetRoll().GetRevision():
+		case roll.Revision >= min(upTo, response.GetRoll().GetRevision()):
 			return roll, nil
 		case len(shown.Changes) == 0:
 			return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "it does not yet prove revision %d of roll %d", response.Roll.Revision, roll.Id)

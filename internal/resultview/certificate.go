@@ -1,0 +1,102 @@
+package resultview
+
+import (
+	_ "embed"
+	"fmt"
+	"html/template"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/quorumglass/quorumglass/audit"
+	"github.com/quorumglass/quorumglass/internal/display"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/plan"
+)
+
+//go:embed certificate.html
+var certificateHTML string
+
+// A Certificate is one page for officers to sign, of an election or of one poll.
+type Certificate struct {
+	Title     string             `json:"title"`
+	Organiser string             `json:"organiser,omitempty"`
+	Network   *organiser.Network `json:"network"`
+	Roll      organiser.RollSeal `json:"roll"`
+	Closed    time.Time          `json:"closed"`
+	Contests  []Certified        `json:"contests"`
+	// Verdict is the audit's, of all the archives together, and Finding the first thing that was wrong.
+	Verdict audit.Verdict `json:"verdict"`
+	Finding string        `json:"finding,omitempty"`
+	// Notes are further lines about the whole, such as the digest of a console's log.
+	Notes []plan.Term `json:"notes,omitempty"`
+}
+
+// A Certified is one contest's line.
+type Certified struct {
+	Poll    uint64 `json:"poll"`
+	Title   string `json:"title"`
+	For     string `json:"for,omitempty"`
+	Voters  uint32 `json:"voters"`
+	Ballots uint32 `json:"ballots"`
+	// Outcome has a line for each question, or says why there is no result.
+	Outcome []string `json:"outcome"`
+	// Warning says that voters may have been shut out.
+	Warning string `json:"warning,omitempty"`
+	// Archive is the SHA-256 of its file, in hex.
+	Archive string `json:"archive,omitempty"`
+}
+
+// CertifiedForm is the extension under which a console saves a result's [Certified], as JSON.
+const CertifiedForm = "line"
+
+// Certify returns all of a result's line but its Archive.
+func Certify(result *observing.Result) Certified {
+	v := New(result)
+	line := Certified{Poll: v.Poll, Title: v.Title, Voters: v.Voters, Ballots: v.Ballots}
+	if spec := result.Job.Spec(); spec.GetElectorate() != nil {
+		line.For = plan.DescribeElectorate(spec)
+	}
+	for _, q := range v.Questions {
+		text := strings.ReplaceAll(q.headline(), "\n", "; ") + q.certifiedTotals()
+		if q.Text != v.Title {
+			text = q.Text + " — " + text
+		}
+		line.Outcome = append(line.Outcome, text)
+	}
+	if note := v.QuorumNote(); note != "" {
+		line.Outcome = append(line.Outcome, strings.TrimSpace(note))
+	}
+	if v.ShutOut != nil || v.Full {
+		line.Warning = "Some voters may have been shut out: see the report."
+	}
+	return line
+}
+
+// certifiedTotals follow a verdict on a pick, if they are few enough for one page.
+func (q QuestionResult) certifiedTotals() string {
+	const mostOptions = 6
+	if q.Verdict() == nil || q.rule.Ranks() || q.Stages != nil || len(q.Options) > mostOptions {
+		return ""
+	}
+	return " (" + strings.ReplaceAll(optionLines(q.Options, func(o optionResult) string { return string(o.Total) }), "\n", ", ") + ")"
+}
+
+// WriteText writes it as HTML, for printing. Its type gets smaller as its lines get more, so that some 70 contests fit one page.
+func (c Certificate) WriteText(w io.Writer) {
+	var lines int
+	for _, contest := range c.Contests {
+		lines += len(contest.Outcome)
+	}
+	page := template.Must(template.New("").Funcs(template.FuncMap{
+		"percent": func(c Certified) string { return fmt.Sprintf("%.1f%%", 100*float64(c.Ballots)/float64(max(c.Voters, 1))) },
+	}).Parse(certificateHTML))
+	size := "roomy"
+	if rows := lines + len(c.Contests); rows > 36 {
+		size = "dense"
+	} else if rows > 14 {
+		size = "close"
+	}
+	page.Execute(w, map[string]any{"C": c, "Size": size, "Closed": display.LocalTime(c.Closed)}) // it fails only if the writer does
+}
