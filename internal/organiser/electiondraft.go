@@ -287,5 +287,8 @@ func (d *Desk) PreviewContest(id string, place int) (*api.JobSpec, *api.Details,
 	}
 	contest := &Poll{Public: store.Public{Plan: p.Plan.Election().Contests[place].Poll}}
 	spec, err := requestOf(contest, c.Genesis(), plan.Poll.Preview)
-	return spec, contest.Plan.Details(), err
+	if err != nil {
+		return nil, nil, err
+	}
+	return spec, contest.Plan.Details(spec), nil
 }

@@ -187,3 +187,14 @@ func contestStatus(contest election.Contest, row *Poll) ContestStatus {
 	}
 	return s
 }
+
+// inviteNewLinks is [store.Messages.InviteNewLink] for a standing roll, and for each of its elections that is open.
+func inviteNewLinks(tx *store.Tables, front *Poll, first uint32) error {
+	rows, err := tx.Polls.OnRoll(front)
+	for _, p := range rows {
+		if p.IsElection && p.Number != 0 && !p.HasClosed() {
+			err = cmp.Or(err, tx.Messages.InviteNewLink(p, first))
+		}
+	}
+	return cmp.Or(err, tx.Messages.InviteNewLink(front, first))
+}

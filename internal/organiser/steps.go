@@ -195,5 +195,5 @@ func enterSteps(tx *store.Tables, p *Poll, registrar ed25519.PrivateKey, a *roll
 	if err := cmp.Or(tx.Polls.SetAdmitted(a.Admitted), tx.Members.Put(p, a.Members[first:a.Entered])); err != nil {
 		return err
 	}
-	return cmp.Or(takeUpLinks(tx, p, registrar), tx.Messages.InviteNewLink(p, a.Members[first].ID))
+	return cmp.Or(takeUpLinks(tx, p, registrar), inviteNewLinks(tx, p, a.Members[first].ID))
 }

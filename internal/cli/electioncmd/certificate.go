@@ -43,7 +43,7 @@ The roll's digest and the results are read from the network, and must match the 
 			return command.WithHint(command.Usagef("a certificate has the digests of saved archives, and %s is a number", args[0]),
 				"save them first, with: quorumglass election export %s", args[0])
 		}
-		paths, isOnePoll := args, backup.Digest(args[0]) != ""
+		paths, isOnePoll := args, backup.SHA256(args[0]) != ""
 		var err error
 		if !isOnePoll {
 			if paths, err = targetsIn(ctx, s, args[0]); err != nil {
@@ -52,7 +52,7 @@ The roll's digest and the results are read from the network, and must match the 
 		}
 		var digests []string
 		for _, path := range paths { // before the audit, which then fails if one is damaged meanwhile
-			digests = append(digests, backup.Digest(path))
+			digests = append(digests, backup.SHA256(path))
 		}
 		reports, err := auditAll(ctx, s, paths, false, unlock)
 		if err != nil {

@@ -117,18 +117,21 @@ func digestOf(r io.Reader) (string, error) {
 	return fmt.Sprintf("%.16x", digest.Sum(nil)), err
 }
 
-// Digest returns the first half of a file's SHA-256, in hex. It is empty if the file cannot be read.
-func Digest(path string) string {
+// Digest returns the first half of a file's [SHA256].
+func Digest(path string) string { return fmt.Sprintf("%.32s", SHA256(path)) }
+
+// SHA256 is in hex. It is empty if the file cannot be read.
+func SHA256(path string) string {
 	file, err := os.Open(path)
 	if err != nil {
 		return ""
 	}
 	defer file.Close()
-	digest, err := digestOf(file)
-	if err != nil {
+	digest := sha256.New()
+	if _, err := io.Copy(digest, file); err != nil {
 		return ""
 	}
-	return digest
+	return fmt.Sprintf("%x", digest.Sum(nil))
 }
 
 // WriteSynced writes a large file, which the caller may then rename.

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/backup"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/staff"
 	"github.com/quorumglass/quorumglass/internal/resultview"
@@ -95,7 +96,6 @@ func linesOf(d *organiser.Desk, contests []organiser.ContestStatus) ([]resultvie
 			if err := json.Unmarshal(saved, line); err != nil {
 				return nil, err
 			}
-			line.Archive = contest.Archive.Digest
 		}
 	}
 	return lines, nil
@@ -111,6 +111,9 @@ func certificate(w http.ResponseWriter, r call) error {
 	}
 	if page.Contests, err = linesOf(r.desk, of.Contests); err != nil {
 		return err
+	}
+	for i, contest := range of.Contests {
+		page.Contests[i].Archive = backup.SHA256(contest.Archive.Path)
 	}
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
 	page.WriteText(w)

@@ -9,6 +9,7 @@ import { button, confirm, live } from "./controls.js";
 import { importTab } from "./import.js";
 import { stagePill } from "./polls.js";
 import { auditPill } from "./result.js";
+import { may, me } from "./rights.js";
 import { fundingCard } from "./settings.js";
 import { launch } from "./standing.js";
 
@@ -69,7 +70,7 @@ export async function contestWarnings({ id, stage }) {
   /** @param {Contest[]} some */
   const titles = (some) => quoted(some.slice(0, 5).map(({ title }) => `“${title}”`).join(", ") + (some.length > 5 ? ` and ${some.length - 5} more` : ""));
   const finish = () => confirm("Launch the missing contests?", "Each is paid for again at today's price. The others are left as they are.", "Launch them", () => api("POST", `polls/${id}/missing`));
-  const mayFinish = contests.some(({ id, closes_ms }) => id && closes_ms > Date.now()) && !contests.some(({ cancelled }) => cancelled);
+  const mayFinish = may("run") && contests.some(({ id, closes_ms }) => id && closes_ms > Date.now()) && !contests.some(({ cancelled }) => cancelled);
   return [
     missing.length > 0 && notice("bad", `${count(missing.length, "contest is", "contests are")} missing`, "Nobody can vote in ", titles(missing), ". ", mayFinish && button("launch-missing", "", "Launch them…", finish)),
     atRisk.length > 0 && notice("bad", "Some contests are at risk", titles(atRisk), ". ", atRisk[0].danger),
@@ -128,8 +129,9 @@ export function electionResultTab({ poll: { id }, path, latest }) {
           unavailable: `Not all the votes could be had and checked, so the results are not confirmed. ${poll.archive.finding}`,
         }[/** @type {"ok"} */ (verdict)] ?? `${number(audited)} of ${count(complete.length, "archive has", "archives have")} been saved and checked.`)),
         poll.locked && card("Release", h("span.pill.warn", { id: "lock-state" }, "Locked"),
-          h("p.small", "Only you can read these results. Once you release them, anybody can read and check them. That changes the archives, so release before you sign the certificate."),
-          h("div.actions", button("release", ".primary", "Release", release))),
+          h("p.small", `Only ${me.shared ? "this console's owners, deputies and scrutineers" : "you"} can read these results. Once they are released, anybody can read and check them. `,
+            "That changes the archives, so release them before the certificate is signed."),
+          may("run") && h("div.actions", button("release", ".primary", "Release", release))),
         card("Report and certificate", null,
           h("p.small", "The certificate is one page, for signing. The report has every count.", !poll.locked && " Members find the results under their own link."),
           h("div.actions",

@@ -34,7 +34,7 @@ function chooser({ home, poll, path }, again) {
 }
 
 export async function importTab(context) {
-  const { poll: { id, plan, reading, versions }, path } = context;
+  const { poll: { id, plan, reading, versions }, path, next = { href: `#/poll/${id}/launch`, label: "Next: launch" } } = context;
   const first = await get(`${path}/roll`);
   if (!first) return chooser(context);
   reading.mended ??= {};
@@ -48,7 +48,7 @@ export async function importTab(context) {
     fill(moreGroups, (reading.layout.group > 0 || reading.layout.more_groups?.length > 0) && furtherBreakdowns(reading.layout, columns, apply));
     fill(sample, sampleTable(found.top, reading));
     const isReady = !found.faults && !found.doubts && (found.distinctive === 0 || plan.votes_may_show);
-    fill(outcome, findings(found, reading, apply), found.distinctive > 0 && weightsCard(plan, savePlan), isReady && h("div.actions", h("a.button.primary", { href: `#/poll/${id}/launch` }, "Next: launch")));
+    fill(outcome, findings(found, reading, apply), found.distinctive > 0 && weightsCard(plan, savePlan), isReady && h("div.actions", h("a.button.primary", { href: next.href }, next.label)));
     if (focus) document.getElementById(focus)?.focus();
   };
   const fit = fitNotice(path);

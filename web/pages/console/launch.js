@@ -5,6 +5,7 @@ import { count, date, number } from "../explorer/format.js";
 import { card } from "../explorer/parts.js";
 import { get, Problem } from "./api.js";
 import { button, live, reload } from "./controls.js";
+import { electionReview } from "./election.js";
 import { fundingCard } from "./settings.js";
 import { allSaved } from "./saving.js";
 import { launch, rollReview } from "./standing.js";
@@ -18,6 +19,7 @@ export async function launchTab({ home, poll, path }) {
     if (!(error instanceof Problem)) throw error;
     return [notice("warn", "It is not ready to launch", error.message), h("div.actions", button("review-again", "", "Check again", reload))];
   }
+  if (poll.is_election) return electionReview(review, { home, poll, path });
   if (poll.is_roll) return rollReview(review, path);
   const { opens_ms, earliest_close_ms, latest_close_ms, for_extension } = review;
   const { voters, spare, groups, min_ballots, group_minimum, warnings, distinctive, closes_ms, price, least_price, refundable, odds } = review;

@@ -41,7 +41,8 @@ export async function meetingTab({ poll: roll, path }) {
         h("div.actions", button("room", "", "Open the screen", () => void window.open(`/#/room/${roll.id}`, "room", "popup")))),
       may("run") && card("Between meetings", null,
         h("p.small", "A poll of any kind and length can use the same links."),
-        h("div.actions", button("new-poll-on-roll", "", "New poll on this roll", async () => go(`poll/${await api("POST", `${path}/polls`)}`))))));
+        h("div.actions", button("new-poll-on-roll", "", "New poll on this roll", async () => go(`poll/${await api("POST", `${path}/polls`)}`)),
+          button("new-election-on-roll", "", "New election on this roll", async () => go(`poll/${await api("POST", `${path}/elections`)}`))))));
 }
 
 /** Each button names its own motion, so none can act on one that has since taken its place. @type {(roll: Status, poll: Status, suffix: string) => unknown[]} */
@@ -143,7 +144,7 @@ async function votesCard(polls, readResult) {
     const { result: { questions: [question, ...more], quorum_met } } = await readResult(poll);
     return question.carried === undefined || more.length > 0 ? stagePill(poll) : h("strong", headlineOf(question, 1, quorum_met).lines[0]);
   };
-  const rows = await Promise.all(polls.filter((poll) => !isOnAgenda(poll)).map(async (poll) => [link(poll), await verdict(poll)]));
+  const rows = await Promise.all(polls.filter((poll) => !isOnAgenda(poll) && !poll.part_of).map(async (poll) => [link(poll), await verdict(poll)]));
   /** @param {number} i */
   const cell = (i) => (/** @type {unknown[]} */ row) => row[i];
   return rows.length > 0 && card("Votes of this roll", null, table("Votes of this roll", [["Vote", cell(0)], ["Outcome", cell(1), ".end"]], rows, ""));

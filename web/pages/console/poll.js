@@ -3,13 +3,15 @@
 import { h, notice } from "../common/dom.js";
 import { count, date, duration } from "../explorer/format.js";
 import { api, get, ticket } from "./api.js";
+import { contestsTab } from "./contests.js";
 import { button, confirm, dialog, editing, form, go, live, reload } from "./controls.js";
+import { contestWarnings, electionResultTab, electionTurnoutTab, membersTab } from "./election.js";
 import { importTab } from "./import.js";
 import { invitationsTab } from "./invitations.js";
 import { launchTab } from "./launch.js";
 import { logTab } from "./log.js";
 import { meetingTab } from "./meeting.js";
-import { stagePill, titleOf } from "./polls.js";
+import { nounOf, stagePill, titleOf } from "./polls.js";
 import { resultTab } from "./result.js";
 import { may } from "./rights.js";
 import { readMeeting } from "./room.js";
@@ -39,8 +41,16 @@ const rollTabs = {
   open: [["invitations", "Links", invitationsTab], ["meeting", "Meeting", meetingTab], ["voters", "Members", votersTab]],
 };
 
-function tabsOf({ stage, is_roll, roll }) {
+const ofElection = { turnout: electionTurnoutTab, result: electionResultTab };
+
+function tabsOf({ stage, is_roll, roll, is_election, part_of }, { polls }) {
   if (is_roll) return rollTabs[stage] ?? [];
+  if (is_election && stage === "draft") {
+    const members = polls.some((other) => other.id === roll && other.stage === "draft") ? [["import", "Members", membersTab]] : [];
+    return [...members, ["write", "Contests", contestsTab], ["launch", "Launch", launchTab]].map(([address, name, tab], i) => [address, `${i + 1}. ${name}`, tab]);
+  }
+  if (is_election) return tabsByStage[stage].map(([address, name, tab]) => [address, name, ofElection[address] ?? tab]);
+  if (part_of) return tabsByStage[stage].filter(([address]) => address !== "invitations");
   return roll && stage === "draft" ? [["write", "1. Questions", writeTab], ["launch", "2. Launch", launchTab]] : tabsByStage[stage];
 }
 
@@ -57,7 +67,7 @@ const waits = {
 export async function pollPage(home, id, wanted, detail) {
   const path = `polls/${id}`;
   const poll = await get(path);
-  const all = tabsOf(poll);
+  const all = tabsOf(poll, home);
   const tabs = [...all, ...(poll.stage !== "draft" && all.length > 0 ? [["log", "Log", logTab]] : [])].filter(mayOpen);
   // Whatever has the page drawn again, a result that has come since the last drawing is shown.
   const shown = document.querySelector(".top[data-stage]")?.dataset;
@@ -65,7 +75,8 @@ export async function pollPage(home, id, wanted, detail) {
     wanted = "result";
     history.replaceState(null, "", `#/poll/${id}`);
   }
-  const current = tabs.find(([address]) => address === wanted) ?? tabs[may("run") && poll.stage === "open" && (poll.inviting || home.polls.some((other) => !other.is_roll && other.roll && other.roll === poll.roll)) ? 1 : 0];
+  const hasLinks = poll.inviting || (!poll.is_election && home.polls.some((other) => !other.is_roll && other.roll && other.roll === poll.roll));
+  const current = tabs.find(([address]) => address === wanted) ?? tabs[may("run") && poll.stage === "open" && hasLinks && !poll.part_of ? 1 : 0];
 
   // The tabs share one request for the poll's latest state.
   let asking;
@@ -73,7 +84,7 @@ export async function pollPage(home, id, wanted, detail) {
   const state = live(async () => {
     const now = current?.[0] === "meeting" ? (await readMeeting(id)).roll : await latest(); // a chair does not wait while the mail is counted
     if (now.stage !== poll.stage && state.isConnected) reload();
-    return stateOf(now);
+    return [stateOf(now), now.is_election && (await contestWarnings(now))];
   });
   return [
     h("div.top", { "data-poll": id, "data-stage": poll.stage }, h("div.heading", h("h1", titleOf(poll))), actions(poll, path, latest)),
@@ -92,23 +103,26 @@ function stateOf(poll) {
   const when = poll.stage === "open" ? `Closes ${date(poll.closes_ms)}, in ${duration(Math.max(left, 1000))}` : left < 0 && `Closed ${date(poll.closes_ms)}`;
   return [
     h("p.state", { id: "state" }, stagePill(poll), h("span.muted", poll.is_roll ? count(poll.voters, "member") : [poll.opens_ms > Date.now() && `Opens ${date(poll.opens_ms)}. `, when]),
-      poll.roll && !poll.is_roll && h("a", { id: "to-roll", href: `#/poll/${poll.roll}/meeting` }, "Back to its roll")),
+      poll.part_of ? h("a", { id: "to-election", href: `#/poll/${poll.part_of}` }, "Back to its election")
+        : poll.roll && !poll.is_roll && !(poll.is_election && poll.stage === "draft") && h("a", { id: "to-roll", href: `#/poll/${poll.roll}/meeting` }, "Back to its roll")),
     poll.close_moves && h("p.muted.small", { id: "moves" }, poll.close_moves.map(({ at, from, to }) => `On ${date(Date.parse(at))} the close was moved from ${date(Date.parse(from))} to ${date(Date.parse(to))}. `)),
     poll.marked_aside && notice("warn", "You set this motion aside", "Version 3.1 could not end it, so the network takes votes until its close, and publishes a count if there are enough."),
-    waits[poll.stage] && notice("busy", ...waits[poll.stage]),
+    waits[poll.stage] && notice("busy", ...waits[poll.stage].map((text) => text.replace("the poll", `the ${nounOf(poll)}`))),
     poll.presence && h("p.muted.small", { id: "presence" }, presenceOf(poll.presence)),
     poll.failure && poll.is_roll && notice("bad", "The network was reset, which ended this roll", "Duplicate it, and send out the new links."),
-    poll.failure && !poll.is_roll && notice(poll.cancelled ? "warn" : "bad", "This poll has no result", poll.failure, ` Its fee of ${count(poll.fee, "coin")} was refunded. The network's charge was not.`),
-    poll.danger && notice("bad", "This poll is at risk", poll.danger),
+    poll.failure && !poll.is_roll && notice(poll.cancelled ? "warn" : "bad", `This ${nounOf(poll)} has no result`, poll.failure, ` Its fee of ${count(poll.fee, "coin")} was refunded. The network's charge was not.`),
+    poll.danger && !poll.is_election && notice("bad", "This poll is at risk", poll.danger),
     poll.trouble && notice("warn", poll.trouble, "The console keeps trying."),
-    poll.mail_trouble && notice("warn", "Mail is held up", poll.mail_trouble, " Nobody is lost: their messages are waiting."),
+    poll.mail_trouble && !poll.part_of && notice("warn", "Mail is held up", poll.mail_trouble, " Nobody is lost: their messages are waiting."),
     poll.mail_delay && notice("busy", "Mail is waiting, and will go on by itself", poll.mail_delay),
     poll.callback_trouble && notice("warn", "The callback has not been taken", poll.callback_trouble, " The console keeps trying."),
     poll.notice && notice("warn", poll.notice, may("run") && button("dismiss", "", "Dismiss", () => api("DELETE", `polls/${poll.id}/notice`))),
   ];
 }
 
-function actions({ id, stage, fee, roll, is_roll, may_set_aside }, path, latest) {
+function actions({ id, stage, fee, roll, is_roll, is_election, part_of, may_set_aside }, path, latest) {
+  if (part_of) return null; // which is steered as one
+  const noun = nounOf({ is_election });
   const preview = async () => {
     await allSaved();
     await get(`${path}/preview`); // which says what is wrong, if anything is
@@ -126,17 +140,17 @@ function actions({ id, stage, fee, roll, is_roll, may_set_aside }, path, latest)
       forgetDraft(id);
       go("");
     };
-    dialog(is_roll ? "Delete this roll, and all its polls?" : "Delete this poll?", form("confirm", "Delete", work,
+    dialog(is_roll ? "Delete this roll, and all its polls?" : `Delete this ${noun}?`, form("confirm", "Delete", work,
       h("p", "Its voters and messages are removed from this computer. A saved archive, and what is public, stay."),
       polls.some((poll) => poll.locked && poll.stage === "complete")
         && editing(consent, "delete").tick("unreleased", "Never release.", "A result that is locked will stay so, and this console will no longer show it.")));
   };
   const refund = `You get back its fee of ${count(fee, "coin")}, but not the rest of the price, which was the network's charge.`;
-  const cancel = () => confirm("Cancel this poll?", `${roll ? "Nobody can then vote in it" : "Every link stops working"}. ${refund} You can cancel only until ${may_set_aside ? "it has enough votes for a result" : "somebody votes"}.`, "Cancel the poll", () => api("POST", `${path}/cancel`));
+  const cancel = () => confirm(`Cancel this ${noun}?`, `${roll ? "Nobody can then vote in it" : "Every link stops working"}. ${refund} You can cancel only until ${may_set_aside ? "it has enough votes for a result" : "somebody votes"}.`, `Cancel the ${noun}`, () => api("POST", `${path}/cancel`));
   return h("div.actions",
-    !is_roll && button("preview", "", "Preview", preview),
+    !is_roll && !is_election && button("preview", "", "Preview", preview),
     may("run") && button("copy", "", "Duplicate", duplicate),
     may(stage === "draft" ? "run" : "own") && (is_roll || ["draft", "complete", "failed"].includes(stage)) && button("delete", "", "Delete", remove),
-    may("run") && stage === "open" && !is_roll && [moveButtons(path, latest), button("cancel", "", "Cancel poll", cancel)],
+    may("run") && stage === "open" && !is_roll && [moveButtons(path, latest, noun), button("cancel", "", `Cancel ${noun}`, cancel)],
   );
 }

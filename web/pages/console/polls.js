@@ -28,7 +28,9 @@ export function stagePill(poll) {
   return h(`span.pill.${tone}`, label);
 }
 
-export const titleOf = (poll) => quoted(poll.title || (poll.is_roll ? "Untitled roll" : "Untitled poll"));
+export const nounOf = ({ is_roll, is_election }) => (is_roll ? "roll" : is_election ? "election" : "poll");
+
+export const titleOf = (poll) => quoted(poll.title || `Untitled ${nounOf(poll)}`);
 
 function howItGoes() {
   const step = (title, text) => h("li", h("strong", title), h("span.muted.small", text));
@@ -41,7 +43,8 @@ function howItGoes() {
 }
 
 function pollList({ polls: all }) {
-  const polls = all.filter(({ in_meeting }) => !in_meeting); // which their roll lists
+  const isInADraft = ({ for_election, stage }) => stage === "draft" && all.some(({ id }) => id === for_election);
+  const polls = all.filter((poll) => !poll.in_meeting && !poll.part_of && !isInADraft(poll)); // which their roll or their election shows
   if (polls.length === 0) return !may("run") && h("p.empty", "There is no poll yet.");
   const turnout = ({ voted, voters, is_roll }) => is_roll ? count(voters, "member") : voters > 0 && h("div.turnout", bar(voted, voters), h("span", number(voted), h("span.muted", ` of ${number(voters)}`)));
   return h("section.card", table("Your polls", [
@@ -57,7 +60,8 @@ export function pollsPage({ network, polls, demo }) {
   const isNewcomer = may("run") && polls.every(({ stage }) => stage === "draft");
   return [
     h("div.top", heading("Your polls", may("run") && "Drafts are saved as you type."), may("run") && h("div.actions",
-      button("new-roll", "", "New standing roll, for meetings", async () => go(`poll/${await api("POST", "rolls")}`)), button("new-poll", ".primary", "New poll", create))),
+      button("new-roll", "", "New standing roll, for meetings", async () => go(`poll/${await api("POST", "rolls")}`)),
+      button("new-election", "", "New election, of several contests", async () => go(`poll/${await api("POST", "elections")}`)), button("new-poll", ".primary", "New poll", create))),
     live(async () => pollList(await get("home"))),
     isNewcomer && howItGoes(),
     isNewcomer && !demo && fundingCard(network),

@@ -43,16 +43,20 @@ export function resultTab({ poll: { id }, path, latest }) {
 
 const files = (id) => [button("report", "", "Printable report", () => openTab(`${id}/result/html`)), button("csv", "", "CSV", () => save(`${id}/result/csv`))];
 
-function lockCard({ id }, release) {
+function lockCard({ id, part_of }, release) {
   return card("Release", h("span.pill.warn", { id: "lock-state" }, "Locked"),
     h("p.small", `Only ${me.shared ? "this console's owners, deputies and scrutineers" : "you"} can read this result. Once it is released, anybody can read and check it.`),
-    h("div.actions", may("run") && button("release", ".primary", "Release", release), files(id)));
+    h("div.actions", may("run") && (part_of ? h("a.button", { href: `#/poll/${part_of}` }, "Release it with its election") : button("release", ".primary", "Release", release)), files(id)));
 }
 
 const auditPills = { ok: ["good", "Passed"], faulty: ["bad", "Failed"], unavailable: ["warn", "Incomplete"], waiting: ["busy", "To come"] };
 
-function auditCard({ audit = "waiting", finding }, { ballots, unproved }) {
+export function auditPill(audit = "waiting") {
   const [tone, word] = auditPills[audit];
+  return h(`span.pill.${tone}`, { id: "audit-state" }, word);
+}
+
+function auditCard({ audit = "waiting", finding }, { ballots, unproved }) {
   const words = {
     ok: `This computer has checked ${count(ballots, "encrypted vote")}, one by one. Each is valid, and the figures are their true total.`,
     faulty: "The archive does not bear these figures out.",
@@ -61,16 +65,17 @@ function auditCard({ audit = "waiting", finding }, { ballots, unproved }) {
       ? "The figures are in the signed public record. The network no longer keeps their proofs."
       : "Proofs show that the total was opened correctly. Once the archive is saved, this computer checks every vote in it too.",
   };
-  return card("Audit", h(`span.pill.${tone}`, { id: "audit-state" }, word), h("p.small", words[audit]));
+  return card("Audit", auditPill(audit), h("p.small", words[audit]));
 }
 
-function archiveCard({ id, resaving, archive }) {
+function archiveCard({ id, resaving, archive, part_of }) {
   const { missing, until_ms, trouble } = archive;
   const path = !resaving && archive.path;
   return card("Archive", h(`span.pill.${path && !missing ? "good" : "warn"}`, { id: "archive-state" }, path ? (missing ? "Incomplete" : "Saved") : "Not saved yet"),
     h("p.small", "With it anyone can audit this poll, vote by encrypted vote.", until_ms && ` The network keeps those until ${date(until_ms)}.`),
     missing && h("p.small", "Some parts could not be had. The console asks for them again until then."),
     trouble && notice("warn", trouble),
-    path && [h("details.small", h("summary", "Where it is"), h("code", path)), h("div.actions", button("archive", "", "Save a copy", () => save(`${id}/archive`)))],
+    path && [h("details.small", h("summary", "Where it is"), h("code", path)), h("div.actions", button("archive", "", "Save a copy", () => save(`${id}/archive`)),
+      archive.audit && !part_of && button("certificate", "", "Certificate to sign", () => openTab(`${id}/certificate`)))],
   );
 }

@@ -20,6 +20,8 @@ import { button, closeDialog, dialog, editing, form, instantOf, live, localInput
  * @property {string} [cannot_close]
  * @property {{at: string, from: string, to: string}[]} [close_moves]
  * @property {boolean} [in_meeting]
+ * @property {boolean} [is_election]
+ * @property {string} [part_of] its election
  * @property {boolean} [may_set_aside]
  * @property {boolean} [set_aside]
  * @property {boolean} [marked_aside]
@@ -94,19 +96,19 @@ export async function closeVotingDialog(title, label, path, latest, everyMs) {
   dialog(title, form("confirm", label, () => api("POST", `${path}/close`).then(closeDialog), standing));
 }
 
-/** @type {(path: string, latest: () => Promise<Status>) => unknown[]} */
-export function moveButtons(path, latest) {
+/** @type {(path: string, latest: () => Promise<Status>, noun: string) => unknown[]} */
+export function moveButtons(path, latest, noun) {
   const close = async () => {
     const { cannot_close } = await latest();
     if (cannot_close) throw new Problem(cannot_close);
-    await closeVotingDialog("Close this poll now?", "Close the poll", path, latest);
+    await closeVotingDialog(`Close this ${noun} now?`, `Close the ${noun}`, path, latest);
   };
-  return [button("extend", "", "Extend…", async () => extensionDialog(await latest(), path)), button("close-early", "", "Close now…", close)];
+  return [button("extend", "", "Extend…", async () => extensionDialog(await latest(), path, noun)), button("close-early", "", "Close now…", close)];
 }
 
-/** @type {(poll: Status, path: string) => void} */
-function extensionDialog({ closes_ms, latest_close_ms }, path) {
-  if (latest_close_ms <= closes_ms) throw new Problem("This poll cannot stay open any longer. That limit was fixed at its launch.");
+/** @type {(poll: Status, path: string, noun: string) => void} */
+function extensionDialog({ closes_ms, latest_close_ms }, path, noun) {
+  if (latest_close_ms <= closes_ms) throw new Problem(`This ${noun} cannot stay open any longer. That limit was fixed at its launch.`);
   const when = { at: localInput(Math.min(closes_ms + dayMs, latest_close_ms)) };
   const extend = async () => {
     const closes = readLocal(when.at).getTime();
@@ -114,7 +116,7 @@ function extensionDialog({ closes_ms, latest_close_ms }, path) {
     closeDialog();
     return `It now closes ${date(closes)}. Reminders that are still to come have moved with it.`;
   };
-  dialog("Extend this poll", form("confirm", "Extend it", extend,
+  dialog(`Extend this ${noun}`, form("confirm", "Extend it", extend,
     h("p.small", `It closes ${date(closes_ms)}, and can stay open until ${date(latest_close_ms)}. Voters see the new time, and the result shows each move.`),
     editing(when, "extend").text("at", "The new close", `In your time zone, ${zone}.`, { type: "datetime-local", required: true })));
 }

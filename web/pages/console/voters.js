@@ -13,10 +13,11 @@ import { membership } from "./standing.js";
 const selections = { all: "Everyone", "not-voted": "Not voted", voted: "Voted", failed: "Mail refused", "no-address": "No address" };
 const states = { waiting: ["busy", "waiting"], sent: ["good", "sent"], failed: ["bad", "refused"], dropped: ["plain", "not sent"] };
 
-function delivery({ email, message, revoked, left }, { roll, is_roll }) {
+function delivery({ email, message, revoked, left }, { roll, is_roll, is_election, part_of }) {
   if (left) return h("span.muted", "No longer a member");
   if (revoked) return h("span.muted", "Another copy of this console replaced their link");
-  if (!message && email && roll && !is_roll) return h("span.muted", "No reminder. Links go out from the roll");
+  if (part_of) return h("span.muted", "Mail goes out from the election");
+  if (!message && email && roll && !is_roll && !is_election) return h("span.muted", "No reminder. Links go out from the roll");
   if (!message) return h("span.muted", email ? "Nothing sent" : "No address");
   const [tone, word] = states[message.state];
   const when = message.state === "sent" && date(message.time_ms);
@@ -27,7 +28,7 @@ const labelOf = ({ name, email }) => name || email;
 
 export function votersTab({ poll, path, latest, detail }) {
   const view = { selection: detail ?? "all", search: "", page: 0 };
-  const open = poll.stage === "open";
+  const open = poll.stage === "open" && !poll.part_of;
   const change = (to) => () => {
     Object.assign(view, to);
     list.refresh();
@@ -35,8 +36,8 @@ export function votersTab({ poll, path, latest, detail }) {
   const list = live(async () => {
     const { total, page, first, voters } = await get(`${path}/voters`, view);
     const last = first + voters.length;
-    const mend = (voter) => (!voter.voted || poll.plan.changes > 0) && !voter.revoked && !voter.left && (may("run")
-      ? button(`voter-${voter.id}`, ".slight", [poll.is_roll ? "Link or membership…" : "Resend or replace…", labelOf(voter)], () => voterDialog(voter, poll, path, latest))
+    const mend = (voter) => (!voter.voted || poll.plan.changes > 0 || poll.is_election) && !voter.revoked && !voter.left && (may("run")
+      ? button(`voter-${voter.id}`, ".slight", [poll.is_roll || poll.is_election ? "Link or membership…" : "Resend or replace…", labelOf(voter)], () => voterDialog(voter, poll, path, latest))
       : may("help") && voter.email && button(`resend-${voter.id}`, ".slight", ["Send the link again", labelOf(voter)], () => sendAgain(voter, path, latest)));
     return [
       h("div.filters", { role: "group", "aria-label": "Which voters" }, Object.entries(selections).filter(([selection]) => !poll.is_roll || !selection.endsWith("voted")).map(([selection, name]) =>
@@ -64,7 +65,7 @@ export function votersTab({ poll, path, latest, detail }) {
 /** Says how a voter gets a new link. */
 async function next(path, email) {
   let poll = await get(path);
-  if (poll.roll && !poll.is_roll) poll = await get(`polls/${poll.roll}`); // which sends the new links
+  if (poll.roll && !poll.is_roll && !poll.is_election) poll = await get(`polls/${poll.roll}`); // which sends the new links
   return poll.inviting && email ? `Their invitation is waiting${whyWaiting(poll, await get("mail"))}` : "Find them in the list to hand over their link.";
 }
 
@@ -153,6 +154,6 @@ async function voterDialog(voter, poll, path, latest) {
       h("p.small", "The public record shows that a link was replaced, but not whose."),
       editing(asked, "replace").text("email", "Send the new link to"),
       voter.email && editing(consent, "replace").tick("no_address", "They no longer have an address.", "Needed only if you leave it empty.")),
-    poll.is_roll && membership(voter, labelOf(voter), poll, path, () => next(path, voter.email)),
+    (poll.is_roll || poll.is_election) && membership(voter, labelOf(voter), poll, path, () => next(path, voter.email)),
   );
 }

@@ -87,31 +87,46 @@ function withNewKind({ [setAside]: earlier, ...question }, was) {
   return changed;
 }
 
-function questionCard(questions, i, changed, redraw) {
+function questionCard(questions, i, changed, redraw, prefix, textHint) {
+  const id = `${prefix}q${i}`;
   const question = questions[i];
   const kindDrawn = question.kind;
-  const edit = editing(question, `q${i}`, (key) => {
+  const edit = editing(question, id, (key) => {
     if (key !== "kind") return changed();
     questions[i] = withNewKind(question, kindDrawn);
-    redraw(`q${i}-kind`);
+    redraw(`${id}-kind`);
   });
   const name = `question ${i + 1}`;
   const moveUp = () => {
     questions.splice(i - 1, 2, question, questions[i - 1]);
-    redraw(`q${i - 1}-text`);
+    redraw(`${prefix}q${i - 1}-text`);
   };
   const remove = () => {
     questions.splice(i, 1);
-    redraw("add-question");
+    redraw(`${prefix}add-question`);
   };
   return card(`Question ${i + 1}`,
-    h("div.actions", i > 0 && button(`q${i}-up`, ".slight", ["Move up", name], moveUp), button(`q${i}-remove`, ".slight", ["Remove", name], remove)),
-    edit.text("text", "Question"),
+    h("div.actions", i > 0 && button(`${id}-up`, ".slight", ["Move up", name], moveUp), (!prefix || questions.length > 1) && button(`${id}-remove`, ".slight", ["Remove", name], remove)),
+    edit.text("text", "Question", questions.length === 1 && textHint),
     h("div.fields",
       edit.choice("kind", "How it is answered", Object.entries(kinds).map(([kind, [label]]) => [kind, label])),
       edit.text("description", "Explanation (optional)")),
-    kinds[question.kind][2](edit, () => optionFields(question, `q${i}`, changed), () => sideFields(question, `q${i}`, changed)),
+    kinds[question.kind][2](edit, () => optionFields(question, id, changed), () => sideFields(question, id, changed)),
   );
+}
+
+/** Returns the questions' cards, and the button that adds one. An election has several such lists, whose ids differ by a prefix. */
+export function questionList(questions, changed, prefix = "", textHint = "") {
+  const list = h("div.stack");
+  const draw = () => fill(list, questions.map((_, i) => questionCard(questions, i, changed, redraw, prefix, textHint)));
+  const redraw = (focus) => {
+    changed();
+    draw();
+    document.getElementById(focus).focus();
+  };
+  const add = () => redraw(`${prefix}q${questions.push({ kind: "pick" }) - 1}-text`);
+  draw();
+  return { list, addButton: button(`${prefix}add-question`, "", "Add a question", add) };
 }
 
 const lengths = [["5m", "5 minutes"], ["1h", "1 hour"], ["1d", "1 day"], ["7d", "7 days"], ["14d", "14 days"]];
@@ -142,16 +157,7 @@ export function writeTab({ poll: { id, plan, versions, roll }, path }) {
     });
   };
   const edit = editing(plan, "poll", changed);
-  const questions = (plan.questions ??= []);
-  const list = h("div.stack");
-  const draw = () => fill(list, questions.map((_, i) => questionCard(questions, i, changed, redraw)));
-  const redraw = (focus) => {
-    changed();
-    draw();
-    document.getElementById(focus).focus();
-  };
-  const add = () => redraw(`q${questions.push({ kind: "pick" }) - 1}-text`);
-  draw();
+  const { list, addButton } = questionList((plan.questions ??= []), changed);
   return h("div.columns",
     h("div.stack",
       card("About the poll", null,
@@ -161,33 +167,37 @@ export function writeTab({ poll: { id, plan, versions, roll }, path }) {
         h("p.muted.small", "All that you write on this page becomes public at the launch."),
       ),
       list,
-      h("div.actions.spread-out", button("add-question", "", "Add a question", add), h("a.button.primary", { href: `#/poll/${id}/${roll ? "launch" : "import"}` }, roll ? "Next: launch" : "Next: voters")),
+      h("div.actions.spread-out", addButton, h("a.button.primary", { href: `#/poll/${id}/${roll ? "launch" : "import"}` }, roll ? "Next: launch" : "Next: voters")),
       fit,
     ),
-    h("div.stack",
-      card("Settings", null,
-        openingFields(plan, changed),
-        closingFields(plan, changed),
-        movingFields(plan, changed),
-        roll && [
-          edit.tick("unweighted", "Count each member once"),
-          edit.tick("ungrouped", "Give no results by group"),
-          edit.tick("votes_may_show", "Votes may show.", "Needed if the weights are unequal."),
-        ],
-        edit.text("quorum", "Quorum (optional)", "A number of votes, or a share of the voters' such as 50%. With less, nobody wins."),
-        edit.choice("tie_break", "A tie that decides a place", [[undefined, "Is reported as a tie"], ["lot", "Is broken by lot"]]),
-        edit.tick("shuffle", "Shuffle the options for each voter"),
-        edit.tick("unlisted", "Leave it out of the public list.", "That does not make it secret."),
-        edit.tick("locked", "Lock the result.", "Only you can read it until you release it."),
-        h("details", h("summary", { id: "more" }, "More settings"), h("div.stack",
-          edit.number("min_ballots", "Fewest votes for a result", "With fewer, nothing is opened. If empty: ten; half of under 20 voters, but at least 3; a twentieth of over 200, up to 100."),
-          edit.number("group_minimum", "Fewest votes for a group's result", "Votes cast, not voters. A lower number shows more groups, and hides each vote less well.", "20"),
-          edit.number("cell_min", "Fewest votes where groups overlap", "Comparing results traces no answer to fewer voters than this.", "5"),
-          edit.number("changes", "Times a voter may change their vote", "Changes are public, and a dishonest voting page could make one unseen.", "0"),
-          edit.number("spare", "Spare links", "For added voters. If empty: a tenth of the voters."),
-          edit.number("committee", "Computers that guard the key", "More are safer, and cost more. If empty: 21, or 31 for a poll of over a week. A small network has fewer."),
-        )),
-      ),
-    ),
+    h("div.stack", settingsCard(plan, changed, roll && [
+      edit.tick("unweighted", "Count each member once"),
+      edit.tick("ungrouped", "Give no results by group"),
+      edit.tick("votes_may_show", "Votes may show.", "Needed if the weights are unequal."),
+    ])),
+  );
+}
+
+/** Those of a poll, or of every contest of an election. The fields that depend on its roll go in the middle. */
+export function settingsCard(plan, changed, ofRoll) {
+  const edit = editing(plan, "poll", changed);
+  return card("Settings", null,
+    openingFields(plan, changed),
+    closingFields(plan, changed),
+    movingFields(plan, changed),
+    ofRoll,
+    edit.text("quorum", "Quorum (optional)", "A number of votes, or a share of the voters' such as 50%. With less, nobody wins."),
+    edit.choice("tie_break", "A tie that decides a place", [[undefined, "Is reported as a tie"], ["lot", "Is broken by lot"]]),
+    edit.tick("shuffle", "Shuffle the options for each voter"),
+    edit.tick("unlisted", "Leave it out of the public list.", "That does not make it secret."),
+    edit.tick("locked", "Lock the result.", "Only you can read it until you release it."),
+    h("details", h("summary", { id: "more" }, "More settings"), h("div.stack",
+      edit.number("min_ballots", "Fewest votes for a result", "With fewer, nothing is opened. If empty: ten; half of under 20 voters, but at least 3; a twentieth of over 200, up to 100."),
+      edit.number("group_minimum", "Fewest votes for a group's result", "Votes cast, not voters. A lower number shows more groups, and hides each vote less well.", "20"),
+      edit.number("cell_min", "Fewest votes where groups overlap", "Comparing results traces no answer to fewer voters than this.", "5"),
+      edit.number("changes", "Times a voter may change their vote", "Changes are public, and a dishonest voting page could make one unseen.", "0"),
+      edit.number("spare", "Spare links", "For added voters. If empty: a tenth of the voters."),
+      edit.number("committee", "Computers that guard the key", "More are safer, and cost more. If empty: 21, or 31 for a poll of over a week. A small network has fewer."),
+    )),
   );
 }
