@@ -4,14 +4,16 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
@@ -76,19 +78,25 @@ func TestAnElectionPaysOnceThoughKilledAtEveryWriteOrRestored(t *testing.T) {
 	o.draftElection()
 	o.must(o.Launch(o.Context(), o.id, funds))
 	backups := make([]bytes.Buffer, 3)
+	var firstSent sync.Map
 	for i := range backups {
 		o.must(o.Backup(&backups[i], passphrase))
 		// The replies to writes that were made already are heard, and the next is lost.
 		ctx, kill := context.WithCancel(o.Context())
-		var writes atomic.Int32
 		o.transport = wire(func(r *http.Request) (*http.Response, error) {
-			response, err := http.DefaultTransport.RoundTrip(r)
-			if err == nil && strings.HasSuffix(r.URL.Path, "/Submit") && int(writes.Add(1)) > i {
-				response.Body.Close()
-				kill()
-				return nil, context.Canceled
+			if !strings.HasSuffix(r.URL.Path, "/Submit") {
+				return http.DefaultTransport.RoundTrip(r)
 			}
-			return response, err
+			write, _ := io.ReadAll(r.Body)
+			r.Body = io.NopCloser(bytes.NewReader(write))
+			first, _ := firstSent.LoadOrStore(string(write), i)
+			response, err := http.DefaultTransport.RoundTrip(r)
+			if err != nil || first != i {
+				return response, err
+			}
+			response.Body.Close()
+			kill()
+			return nil, context.Canceled
 		})
 		if o.carryOnLaunch(ctx, o.id) == nil {
 			t.Fatal("the launch went on without a reply")
@@ -132,7 +140,7 @@ func TestAnElectionIsMailedAndSteeredAsOne(t *testing.T) {
 	o.open()
 	polls := o.wantPolls(3)
 
-	box := o.mailbox(nil)
+	box := o.mailbox(func(mailbox.Message) error { return nil })
 	o.must(o.Outbox.Invite(o.id))
 	o.await(func(s Status) bool { return s.Progress.Invited == 6 && s.Voters == 6 })
 	o.must(o.voteIn(polls[0], o.link(0)))

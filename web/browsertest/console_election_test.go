@@ -102,7 +102,11 @@ func TestASecretaryRunsAnElection(t *testing.T) {
 	casting.SetLimit(8)
 	for i, link := range links[:4*regions] {
 		casting.Go(func() error { return o.castIn(2, link, i/regions/3) })
-		casting.Go(func() error { return o.castIn(uint64(3+i%regions), link, 1+i/regions/3) })
+		answer := []int{1 + i/regions/3}
+		if i%regions < 2 {
+			answer = [][]int{{3, 1, 2}, {2, 3, 1}}[i/regions/3]
+		}
+		casting.Go(func() error { return o.castIn(uint64(3+i%regions), link, answer...) })
 	}
 	must(t, casting.Wait())
 	o.click("#tab-turnout")

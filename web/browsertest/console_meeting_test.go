@@ -69,13 +69,13 @@ func (o *office) savedLinks() (links []string) {
 	return links
 }
 
-func (o *office) castIn(number uint64, link string, option int) error {
+func (o *office) castIn(number uint64, link string, answer ...int) error {
 	_, text, _ := strings.Cut(link, organising.VotePath)
 	pass, err := client.ParsePass(text)
 	must(o.t, err)
 	poll, err := voting.New(o.client).Open(o.t.Context(), number)
 	must(o.t, err)
-	ballot, err := poll.Make(pass, []voting.Answer{{option}})
+	ballot, err := poll.Make(pass, []voting.Answer{answer})
 	must(o.t, err)
 	_, err = voting.New(o.client).Cast(o.t.Context(), ballot.Data)
 	return err

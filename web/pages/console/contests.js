@@ -41,7 +41,7 @@ function whoMayVote(contest, id, columns, changed) {
     const draw = () => {
       const chosen = contest.for?.[name];
       /** @type {[string, unknown][]} */
-      const choices = groups.map(({ group, voters }) => [group, [quoted(group), h("span.muted", ` ${number(voters)}`)]]);
+      const choices = groups.map(({ group, voters }) => [group, [quoted(group), h("span.muted", ` (${number(voters)})`)]]);
       for (const group of chosen ?? []) if (!choices.some(([value]) => value === group)) choices.push([group, [quoted(group), h("span.muted", " is not on the roll")]]);
       fill(list, chosen && tickList(`${id}-for${c}`, choices, chosen, (now) => {
         contest.for = { ...contest.for, [name]: now };
