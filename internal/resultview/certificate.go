@@ -90,7 +90,9 @@ func (c Certificate) WriteText(w io.Writer) {
 		lines += len(contest.Outcome)
 	}
 	page := template.Must(template.New("").Funcs(template.FuncMap{
-		"percent": func(c Certified) string { return fmt.Sprintf("%.1f%%", 100*float64(c.Ballots)/float64(max(c.Voters, 1))) },
+		"percent": func(c Certified) string {
+			return fmt.Sprintf("%.1f%%", 100*float64(c.Ballots)/float64(max(c.Voters, 1)))
+		},
 	}).Parse(certificateHTML))
 	size := "roomy"
 	if rows := lines + len(c.Contests); rows > 36 {

@@ -61,6 +61,9 @@ const contestName = ({ id, title, for: electorate }) => h("div.who", id ? h("a",
 /** @param {Contest} contest */
 const turnoutOf = ({ id, voted, voters }) => id && h("div.turnout", bar(voted, voters), h("span", number(voted), h("span.muted", ` of ${number(voters)} (${percent(voted, voters)})`)));
 
+/** @param {Contest} contest */
+const shareOf = ({ id, voted, voters }) => id && h("div.who", `${number(voted)} of ${number(voters)}`, h("span", percent(voted, voters)));
+
 /** What every tab of a launched election warns of. @param {{id: string, stage: string}} poll */
 export async function contestWarnings({ id, stage }) {
   if (stage === "draft" || stage === "launching") return null;
@@ -121,7 +124,7 @@ export function electionResultTab({ poll: { id }, path, latest }) {
         poll.archive.audit === "faulty" && notice("bad", "Do not publish these results", `The audit found a fault. Keep the archives, and tell whoever runs the network. ${poll.archive.finding}`),
         poll.archive.trouble && notice("warn", poll.archive.trouble),
         card("Results", h("span.muted.small", "Open a contest for its full count"),
-          h("div.contest-rows", { id: "outcomes" }, table("Results", [["Contest", contestName], ["Turnout", turnoutOf, ".turnout-column"], ["Result", outcome, ".outcome-column"]], rows, "")))),
+          h("div.contest-rows", { id: "outcomes" }, table("Results", [["Contest", contestName, ".name-column"], ["Turnout", shareOf], ["Result", outcome, ".outcome-column"]], rows, "")))),
       h("div.stack",
         card("Audit", auditPill(verdict), h("p.small", {
           ok: "This computer has checked every encrypted vote of every contest, and that nobody was counted in two contests that share no member.",

@@ -62,8 +62,10 @@ func (c *Client) RollAt(ctx context.Context, id, revision uint64) (*VoterRoll, e
 
 func (c *Client) readRoll(ctx context.Context, known *VoterRoll, upTo uint64) (*VoterRoll, error) {
 	return client.Ask(ctx, c.Client, client.Question[*VoterRoll]{
-		First:    rand.Uint64(),
-		Put:      func(ctx context.Context, g *client.Gateway) (*VoterRoll, error) { return c.rollFrom(ctx, g, known, upTo) },
+		First: rand.Uint64(),
+		Put: func(ctx context.Context, g *client.Gateway) (*VoterRoll, error) {
+			return c.rollFrom(ctx, g, known, upTo)
+		},
 		Doubt:    client.Always[*VoterRoll],
 		Thorough: true,
 		Merge: func(a, b *VoterRoll) *VoterRoll {
