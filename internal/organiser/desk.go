@@ -101,6 +101,9 @@ type shared struct {
 	// witnessed has each poll's client.Roll as two gateways last gave it.
 	witnessed sync.Map
 	lookout   lookout
+	// watched is when a screen last asked for each standing roll's polls, and watching has a signal if one has since they were read.
+	watched  moments
+	watching chan struct{}
 
 	mu     sync.Mutex
 	client *client.Client
@@ -147,7 +150,7 @@ func newDesk(config Config, leave func()) (*Desk, error) {
 	case err != nil:
 		return nil, err
 	}
-	d := &Desk{&shared{db: db, archives: backup.ArchivesBeside(config.Path), acting: make(turn, 1), config: config, leave: sync.OnceFunc(leave)}, staff.Local}
+	d := &Desk{&shared{db: db, archives: backup.ArchivesBeside(config.Path), acting: make(turn, 1), watching: make(chan struct{}, 1), config: config, leave: sync.OnceFunc(leave)}, staff.Local}
 	d.backups = backup.New(db, d.archives, hasAccount)
 	d.Outbox = outbox.New(outbox.Config{
 		Store: db, Lent: config.Mail, Links: d.linksFor, Explain: Explain,
@@ -210,6 +213,7 @@ func (d *Desk) RunMailing(ctx context.Context, id string) {
 	work.Go(func() { d.awaitResults(ctx) })
 	work.Go(func() { d.visitRows(ctx, true, d.tendElection) })
 	work.Go(func() { d.visitRows(ctx, true, d.keepElection) })
+	work.Go(func() { d.followFloor(ctx) })
 	work.Go(func() { d.Outbox.Run(ctx, id) })
 	work.Go(func() {
 		for ; ctx.Err() == nil; rest(ctx, lookForResetEvery) {

@@ -26,6 +26,7 @@ import (
 type Motion struct {
 	Text         string `json:"text"`
 	Majority     string `json:"majority"`
+	MajorityOf   string `json:"majority_of"`
 	Quorum       string `json:"quorum"`
 	MinBallots   uint32 `json:"min_ballots"`
 	Unweighted   bool   `json:"unweighted"`
@@ -42,7 +43,7 @@ func (d *Desk) NewDraftOn(front string, written plan.Poll) (string, error) {
 // It has no results by group, which for the few who attend would mostly be withheld.
 func (d *Desk) NewMotion(front string, m Motion) (string, error) {
 	p := newPoll(plan.Poll{
-		Questions: []plan.Question{{Text: m.Text, Kind: "motion", Majority: m.Majority}}, Closes: "1h", Schedule: plan.Schedule{EarliestClose: "0s"},
+		Questions: []plan.Question{{Text: m.Text, Kind: "motion", Majority: m.Majority, MajorityOf: m.MajorityOf}}, Closes: "1h", Schedule: plan.Schedule{EarliestClose: "0s"},
 		Quorum: m.Quorum, MinBallots: m.MinBallots, Unweighted: m.Unweighted, VotesMayShow: m.VotesMayShow, Locked: m.Locked, Ungrouped: true,
 	})
 	p.InMeeting = true
@@ -61,6 +62,7 @@ func (d *Desk) checkMotion(front string, p *Poll) error {
 	if e.Roll == nil {
 		return err
 	}
+	e.Present = e.Crowds.Size() // they are counted when voting opens
 	c, err := d.connect()
 	if err == nil {
 		_, err = requestOf(p, c.Genesis(), func(written plan.Poll) (*api.JobSpec, error) { return motionSpec(written, e) })
@@ -118,8 +120,10 @@ func quorumOf(p *Poll) *Quorum {
 	return &Quorum{Needed: count.Format(spec.GetQuorum(), decimals), Cast: count.Format(cast, decimals), Met: cast >= spec.GetQuorum()}
 }
 
-// newsMs is when the chair last opened the poll, moved its close or set it aside, by the ledger's clock.
-func newsMs(p *Poll) int64 {
+// newsMs is when the chair last opened the poll, moved its close, set it aside or put it on the screen, by the ledger's clock.
+func newsMs(p *Poll) int64 { return max(p.Shown.NewsMs, recordsNewsMs(p)) }
+
+func recordsNewsMs(p *Poll) int64 {
 	if p.Job.WasSetAside() {
 		return p.Job.GetFinal().GetTimeMs()
 	}
@@ -147,6 +151,7 @@ func (d *Desk) PollsOn(front string) ([]Status, error) {
 	if err != nil {
 		return nil, err
 	}
+	d.noteWatched(front)
 	return d.summaries(d.db.Polls.OnRoll(p))
 }
 
@@ -154,6 +159,9 @@ func (d *Desk) PollsOn(front string) ([]Status, error) {
 func (d *Desk) proposeOnRoll(p *Poll, g *client.Genesis) (*proposal, error) {
 	e, err := d.electorate(p.Standing.Front)
 	if err != nil {
+		return nil, err
+	}
+	if e.Present, err = d.checkedIn(p.Standing.Front); err != nil {
 		return nil, err
 	}
 	if err := p.Plan.CheckWeightsOn(e); err != nil {

@@ -66,6 +66,9 @@ func requestOf(p *Poll, g *client.Genesis, build func(plan.Poll) (*api.JobSpec, 
 		}
 		return nil, problemf("%s Under Voters, choose no column for them.", sentence(err.Error()))
 	}
+	if errors.Is(err, plan.ErrNobodyPresent) {
+		return nil, Problem("A majority of those present is measured against the members who have checked in at a standing roll's meeting, and none has. Check them in under Attendance, or choose another majority.")
+	}
 	if api.ReasonOf(err) != api.Reason_REASON_UNSPECIFIED {
 		return nil, Problem(Explain(err))
 	}

@@ -34,10 +34,12 @@ func (o *office) timed(what string, do func()) {
 }
 
 // makeRoll returns the members' links, in order.
-func (o *office) makeRoll(size int) (links []string) {
-	lines := []string{"email"}
+func (o *office) makeRoll(size int) (links []string) { return o.makeRollOf("email", member, size) }
+
+func (o *office) makeRollOf(header string, row func(int) string, size int) (links []string) {
+	lines := []string{header}
 	for i := range size {
-		lines = append(lines, member(i))
+		lines = append(lines, row(i))
 	}
 	path := filepath.Join(o.t.TempDir(), "club.csv")
 	must(o.t, os.WriteFile(path, []byte(strings.Join(lines, "\n")), 0o600))
@@ -50,6 +52,10 @@ func (o *office) makeRoll(size int) (links []string) {
 	o.click("#tab-import")
 	o.timed("import", func() {
 		o.upload("file", path)
+		if header != "email" {
+			o.fill("column-weight", "2")
+			o.click("#import input[id$=votes_may_show]")
+		}
 		o.await("#import", "Next: launch")
 	})
 	o.timed("make the roll", o.launchAsItIs)

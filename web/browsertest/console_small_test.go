@@ -70,6 +70,13 @@ func TestASecondTabOverwritesNothingUnseen(t *testing.T) {
 	o.click("#tab-import") // which waits until that is saved
 	o.await("#import", "Next: launch")
 	stale.fill("poll-title", "The old ferry")
+	stale.await("#outcome", "Both your changes are saved")
+	o.click("#tab-write")
+	o.await("h1", "The old ferry")
+	o.fill("q0-text", "Keep the ferry?")
+	o.click("#tab-import")
+	o.await("#import", "Next: launch")
+	stale.fill("q0-text", "Sell it?")
 	stale.await("#outcome", refused)
 	stale.inspectAtBothWidths("console-second-tab")
 
@@ -94,7 +101,7 @@ func TestASecondTabOverwritesNothingUnseen(t *testing.T) {
 	o.fill("invitation-subject", "Please vote")
 	o.click("#save-wording")
 	o.await("body:not(:has(dialog))", "")
-	stale.fill("reminder-subject", "Please do")
+	stale.fill("invitation-subject", "Please do")
 	stale.click("#save-wording")
 	stale.await("dialog", refused)
 

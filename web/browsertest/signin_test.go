@@ -2,10 +2,12 @@ package browsertest
 
 import (
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -37,13 +39,23 @@ func awaitPort(t testing.TB, address string) {
 	}
 }
 
-func (n *network) startSignin(t *testing.T, b *browser, flags ...string) *entrance {
+// startProvider returns the flags with which a site uses it.
+func startProvider(t *testing.T, site string, log io.Writer) []string {
 	if _, err := os.Stat("node_modules/oidc-provider"); err != nil {
 		bugtest.Lack(t, `oidc-provider; run "npm ci" in web/browsertest`)
 	}
 	// Each has an address of its own where the system allows it, so that the browser takes them for different sites.
 	provider, err := devnet.PrivatePorts()(nil)
 	must(t, err)
+	service := exec.Command(needNode(t), "testdata/provider.js", "http://"+provider, site)
+	service.Stderr = log
+	start(t, service)
+	awaitPort(t, provider)
+	return []string{"--oidc-issuer", "http://" + provider, "--oidc-client-id", "site", "--oidc-client-secret", "its secret"}
+}
+
+func (n *network) startSignin(t *testing.T, b *browser, flags ...string) *entrance {
+	var err error
 	e := &entrance{t: t, browser: b, kill: func() {}}
 	e.address, err = devnet.PrivatePorts()(nil)
 	must(t, err)
@@ -54,12 +66,8 @@ func (n *network) startSignin(t *testing.T, b *browser, flags ...string) *entran
 			t.Errorf("the log has:\n%s", log)
 		}
 	})
-	service := exec.Command(needNode(t), "testdata/provider.js", "http://"+provider, "http://"+e.address)
-	service.Stderr = e.log
-	start(t, service)
-	awaitPort(t, provider)
-	e.command = append([]string{n.binary, "signin", "--listen", e.address, "--url", "http://" + e.address, "--genesis", n.GenesisPath, "--gateway", n.gateway,
-		"--oidc-issuer", "http://" + provider, "--oidc-client-id", "site", "--oidc-client-secret", "its secret"}, flags...)
+	e.command = []string{n.binary, "signin", "--listen", e.address, "--url", "http://" + e.address, "--genesis", n.GenesisPath, "--gateway", n.gateway}
+	e.command = slices.Concat(e.command, startProvider(t, "http://"+e.address, e.log), flags)
 	return e
 }
 

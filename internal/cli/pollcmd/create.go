@@ -56,8 +56,8 @@ links to a CSV file, and wait until it is open.
 
 Flags describe a poll of one question. A YAML file can hold several, under
 "questions", each with text, and as its kind needs: description, kind, options, min,
-max, score, labels, optional, variance, ties, seats, rule, majority, points, max-cost,
-categories and funds. An option is its text, or a map of text and any of description,
+max, score, labels, optional, variance, ties, seats, rule, majority, majority-of,
+points, max-cost, categories and funds. An option is its text, or a map of text and any of description,
 link, picture, cost and category. The file's other keys are named like the flags, which
 outrank them.
 

@@ -89,6 +89,7 @@ func (p *pollFlags) addFlags(flags *pflag.FlagSet) {
 	flags.Uint32Var(&p.MinBallots, "min-ballots", 0, "with fewer ballots the poll fails and is never decrypted (default ten, or half of a roll under 20 but at least 3, or a twentieth of one over 200 up to 100)")
 	flags.Uint32Var(&p.GroupMinimum, "group-minimum", 0, "a group of the roll with fewer ballots gets no results of its own (default 20)")
 	flags.Uint32Var(&p.CellMinimum, "cell-min", 0, "with several group columns, the fewest ballots that an answer can be traced to (default 5)")
+	flags.StringVar(&p.Present, "present", "", "the `weight` that is present or represented, for a motion whose majority is of that")
 	flags.StringVar(&p.Quorum, "quorum", "", "with less `weight` the counts are published and nobody wins: a number, or a share of the roll such as 50%")
 	flags.StringVar(&p.TieBreak, "tie-break", "", "give `lot` to break ties by the network's beacon (default they are only reported)")
 	flags.Uint32Var(&p.Committee, "committee", 0, "how many members (default 21 if 30 operators are present, and otherwise 11; for a poll of over a week, 31 if 45 are)")

@@ -45,6 +45,7 @@ func addQuestionFlags(flags *pflag.FlagSet, p *questionFlags) {
 	flags.Uint32Var(&p.Seats, "seats", 0, "how many options win")
 	flags.StringVar(&p.Rule, "rule", "", "how a transferable vote is counted: scottish or meek (default scottish)")
 	flags.StringVar(&p.Majority, "majority", "", "the `share` that carries a motion, such as 2/3 or 75% (default over half)")
+	flags.StringVar(&p.MajorityOf, "majority-of", "", "`whom` that is a share of: voting, present (see --present) or roll (default voting)")
 	flags.UintSliceVar(&p.points, "points", nil, "a Borda count's `points` for each place, such as 3,2,1")
 	flags.UintSliceVar(&p.costs, "cost", nil, "an option's `cost`; repeat it for each")
 	flags.Uint64Var(&p.MaxCost, "max-cost", 0, "the most that a voter's picks may cost in all")
@@ -79,7 +80,7 @@ func (p *pollFlags) flaggedQuestion(flags *pflag.FlagSet) (plan.Question, error)
 
 // questionFlagIn names a flag that was given, and that describes a question but does not make one by itself.
 func questionFlagIn(flags *pflag.FlagSet) string {
-	for _, name := range []string{"question", "min", "max", "score", "optional", "variance", "ties", "seats", "rule", "majority", "points", "cost", "max-cost", "funds"} {
+	for _, name := range []string{"question", "min", "max", "score", "optional", "variance", "ties", "seats", "rule", "majority", "majority-of", "points", "cost", "max-cost", "funds"} {
 		if flags.Changed(name) {
 			return name
 		}

@@ -182,10 +182,7 @@ func (c *Console) importSample(r call) (any, error) {
 
 func (c *Console) voters(r call) (any, error) {
 	voters, err := r.desk.Voters(r.poll, r.FormValue("selection"), r.FormValue("search"))
-	page, _ := strconv.Atoi(r.FormValue("page"))
-	page = max(0, min(page, (len(voters)-1)/votersPerPage))
-	first := page * votersPerPage
-	return map[string]any{"total": len(voters), "page": page, "first": first, "voters": voters[first:min(first+votersPerPage, len(voters))]}, err
+	return pageOf(r, voters), err
 }
 
 func (c *Console) link(r call) (any, error) {

@@ -115,6 +115,11 @@ func certificate(w http.ResponseWriter, r call) error {
 	for i, contest := range of.Contests {
 		page.Contests[i].Archive = backup.SHA256(contest.Archive.Path)
 	}
+	log, err := r.desk.LogSummary(r.poll)
+	if err != nil {
+		return err
+	}
+	page.Notes = append(page.Notes, logNotes(log)...)
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
 	page.WriteText(w)
 	return nil

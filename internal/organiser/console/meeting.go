@@ -14,7 +14,7 @@ func (c *Console) meetingRoutes() []route {
 	return []route{
 		does(staff.Run, "POST /api/rolls", "began a standing roll", func(r call) (any, error) { return r.desk.NewRoll(plan.Poll{}) }),
 		reads(staff.Look, "/api/polls/{poll}/polls", func(r call) (any, error) { return r.desk.PollsOn(r.poll) }),
-		does(staff.Run, "POST /api/polls/{poll}/polls", "began a draft", func(r call) (any, error) { return r.desk.NewDraftOn(r.poll, c.blankDraft()) }),
+		does(staff.Run, "POST /api/polls/{poll}/polls", "began a draft", c.newDraftOnRoll),
 		does(staff.Run, "POST /api/polls/{poll}/motions", "put a motion on the agenda", c.newMotion),
 		does(staff.Run, "PUT /api/polls/{poll}/member", loggedByTheDesk, taking(c.changeMember)),
 		does(staff.Run, "DELETE /api/polls/{poll}/member", loggedByTheDesk, taking(func(r call, a aboutVoter) error { return r.desk.AmendMember(r.ctx, r.poll, a.Voter, nil) })),
@@ -24,6 +24,15 @@ func (c *Console) meetingRoutes() []route {
 		does(staff.Run, "POST /api/polls/{poll}/aside", "set it aside", func(r call) (any, error) { return nil, r.desk.SetAside(r.ctx, r.poll) }),
 		does(staff.Run, "POST /api/polls/{poll}/close", "closed the voting", func(r call) (any, error) { return nil, r.desk.CloseNow(r.ctx, r.poll) }),
 	}
+}
+
+// newDraftOnRoll can begin a motion that takes votes ahead of a meeting, at which the chair closes it.
+func (c *Console) newDraftOnRoll(r call) (any, error) {
+	draft := c.blankDraft()
+	if r.FormValue("advance") == "true" {
+		draft.Questions, draft.EarliestClose, draft.Ungrouped = []plan.Question{{Kind: "motion"}}, "0s", true
+	}
+	return r.desk.NewDraftOn(r.poll, draft)
 }
 
 func (c *Console) newMotion(r call) (id any, err error) {

@@ -23,6 +23,7 @@ func (c *Console) routes() []route {
 		c.electionRoutes(),
 		c.fileRoutes(),
 		c.teamRoutes(),
+		c.attendanceRoutes(),
 	)
 }
 

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"html/template"
 	"net/http"
 	"slices"
 	"strconv"
 
 	"github.com/quorumglass/quorumglass/internal/organiser/actions"
+	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/staff"
 )
 
@@ -68,19 +70,29 @@ func logFile(w http.ResponseWriter, r call) error {
 	return nil
 }
 
-var logSection = template.Must(template.New("").Parse(`<section id="log"><h2>Who could have had a link</h2>
-{{if .Fault}}<p class="warning">{{.Fault}} Do not rely on these counts.</p>{{end}}
-<p>Besides the links that it mailed to the addresses on the roll, the organiser's console showed {{.Shown}} on a screen, and exported {{.Exported}} in files or letters.
-It replaced {{.Replaced}}, sent {{.SentElsewhere}} elsewhere, and made {{.Added}} for members who were added. Backups saved, each of which can make every link: {{.Backups}}.</p>
-<p>That is by the console's log, which had {{.Entries}} entries when this was printed, and the digest <code style="overflow-wrap: anywhere">{{.Digest}}</code>.
-It knows of nothing before {{.Since}}. Whoever has the console's file and its key can get round it.</p></section>
+// logNotes are what a report and a certificate say of the log.
+func logNotes(s actions.Summary) []plan.Term {
+	links := fmt.Sprintf("%d shown, %d exported, %d replaced, %d sent elsewhere and %d added, on this roll. Backups saved: %d.",
+		s.Shown, s.Exported, s.Replaced, s.SentElsewhere, s.Added, s.Backups)
+	if s.Fault != "" {
+		links = s.Fault + " Its counts cannot be relied on."
+	}
+	return []plan.Term{
+		{Name: "Links", Text: links},
+		{Name: "Log of actions", Text: fmt.Sprintf("%s, for %d entries from %s until now. Whoever has the console's file and key can get round it.", cmp.Or(s.Digest, "No digest"), s.Entries, s.Since())},
+	}
+}
+
+var logSection = template.Must(template.New("").Parse(`<section id="log" style="overflow-wrap: anywhere"><h2>Who else could have had a link</h2>
+<p>Whoever has a voter's link can vote with it. The organiser's console counts those that did not simply go to the addresses on the roll.</p>
+{{range .}}<p><b>{{.Name}}:</b> {{.Text}}</p>{{end}}</section>
 `))
 
 // withLog ends a report with what the log says now.
 func withLog(report []byte, r call) ([]byte, error) {
 	summary, err := r.desk.LogSummary(r.poll)
 	var section bytes.Buffer
-	if err := cmp.Or(err, logSection.Execute(&section, summary)); err != nil {
+	if err := cmp.Or(err, logSection.Execute(&section, logNotes(summary))); err != nil {
 		return nil, err
 	}
 	end := bytes.LastIndex(report, []byte("</main>"))

@@ -51,6 +51,8 @@ type Poll struct {
 	DecryptWindow time.Duration `yaml:"decrypt-window,omitempty" json:"decrypt_window,omitempty"`
 	// Quorum is a weight, or a share of the roll's such as 50% or 2/3.
 	Quorum string `yaml:"quorum,omitempty" json:"quorum,omitempty"`
+	// Present is the weight that a majority of those present is of. The console has it from the desk.
+	Present string `yaml:"present,omitempty" json:"present,omitempty"`
 	// TieBreak is [ByLot], or empty to leave ties unbroken.
 	TieBreak string `yaml:"tie-break,omitempty" json:"tie_break,omitempty"`
 	// Locked keeps the result for the organiser, until they release it.
@@ -65,6 +67,8 @@ type Poll struct {
 
 	// now is the moment from which its times count. Zero is the present.
 	now time.Time
+	// checkedIn stands for Present, if that is empty.
+	checkedIn uint64
 }
 
 // ByLot breaks ties from the beacon of the poll's draw.
@@ -143,7 +147,10 @@ func (p *Poll) sized(size organising.Size, spare uint32, decimals count.Decimals
 	if err := p.setTimes(spec, cmp.Or(p.now, time.Now())); err != nil {
 		return nil, err
 	}
-	if spec.Quorum, err = p.quorum(size.Weight, decimals); err != nil {
+	if spec.Quorum, err = ParseQuorum(p.Quorum, size.Weight, decimals); err != nil {
+		return nil, err
+	}
+	if err := p.weighBases(questions, size.Weight, decimals); err != nil {
 		return nil, err
 	}
 	return spec, nil
@@ -160,29 +167,30 @@ func checkRanked(spec *api.JobSpec, size organising.Size) error {
 	return nil
 }
 
-// quorum returns it in units of weight. The ledger does not know the roll's weight, so a share is worked out here.
-func (p *Poll) quorum(rollWeight uint64, decimals count.Decimals) (uint64, error) {
-	if share, err := count.ParseShare(p.Quorum); err == nil {
+// ParseQuorum returns one in units of weight. The ledger does not know the roll's weight, so a share is worked out here.
+func ParseQuorum(written string, rollWeight uint64, decimals count.Decimals) (uint64, error) {
+	if share, err := count.ParseShare(written); err == nil {
 		if rollWeight == 0 {
 			return 0, errors.New("a poll that begins with no voters needs a number for its quorum, and not a share")
 		}
 		return share.Of(rollWeight), nil
 	}
-	units, err := roll.ParseWeight(cmp.Or(p.Quorum, "0"), decimals)
+	units, err := roll.ParseWeight(cmp.Or(written, "0"), decimals)
 	if errors.Is(err, roll.ErrTwoReadings) {
 		return 0, fmt.Errorf("the quorum %w", err)
 	}
 	if err != nil {
-		return 0, fmt.Errorf("the quorum %q is neither a share such as 50%% or 2/3, nor a number with no more decimals than the weights", p.Quorum)
+		return 0, fmt.Errorf("the quorum %q is neither a share such as 50%% or 2/3, nor a number with no more decimals than the weights", written)
 	}
 	return units, nil
 }
 
 // Preview is [Poll.Spec] for a poll that has no roll yet. It leaves out what depends on one.
 func (p Poll) Preview() (*api.JobSpec, error) {
-	if _, err := p.quorum(1, roll.MaxDecimals); err != nil {
+	if _, err := ParseQuorum(p.Quorum, 1, roll.MaxDecimals); err != nil {
 		return nil, err
 	}
 	p.Quorum, p.GroupMinimum, p.CellMinimum = "", 0, 0
+	p.Present, p.checkedIn = "", 1
 	return p.Spec(roll.Roll{{Weight: 1}}, roll.Form{}, make([]byte, ed25519.PublicKeySize))
 }

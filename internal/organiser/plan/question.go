@@ -41,7 +41,9 @@ type Question struct {
 	Seats    uint32 `yaml:"seats,omitempty" json:"seats,omitempty"`
 	Funds    uint64 `yaml:"funds,omitempty" json:"funds,omitempty"`
 	Majority string `yaml:"majority,omitempty" json:"majority,omitempty"`
-	Rule     string `yaml:"rule,omitempty" json:"rule,omitempty"`
+	// MajorityOf is "present", "roll", or else "voting".
+	MajorityOf string `yaml:"majority-of,omitempty" json:"majority_of,omitempty"`
+	Rule       string `yaml:"rule,omitempty" json:"rule,omitempty"`
 }
 
 // Questions returns the questions as the network takes them. It refuses what nobody means to ask.
@@ -85,7 +87,7 @@ func (p Question) question() (*api.Question, error) {
 		Text: unfolded(p.Text), Description: strings.TrimSpace(p.Description), Kind: api.Question_Kind(kind), Labels: p.Labels,
 		Optional: p.Optional, Variance: p.Variance, Ties: p.Ties, Points: p.Points, MaxCost: p.MaxCost, Seats: p.Seats, Funds: p.Funds,
 	}
-	return q, cmp.Or(p.addOptions(q), p.addRange(q), p.addRule(q), checkChoice(q))
+	return q, cmp.Or(p.addOptions(q), p.addRange(q), p.addRule(q), p.addBase(q), checkChoice(q))
 }
 
 // addRange fills in the least and the most that a voter gives.

@@ -82,6 +82,7 @@ func written(q *api.Question) Question {
 	if p.Max = ifSet(q.Max); q.Max > 0 || len(q.Points) > 0 {
 		p.Min = &q.Min
 	}
+	p.MajorityOf = baseName(q)
 	if q.Majority != nil {
 		p.Majority = fmt.Sprint(q.Majority.Numerator, "/", q.Majority.Denominator)
 		if percent, ok := strings.CutSuffix(p.Majority, "/100"); ok {

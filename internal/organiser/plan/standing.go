@@ -15,6 +15,8 @@ type Electorate struct {
 	Roll     *api.VoterRoll
 	Crowds   organising.Crowds
 	Decimals count.Decimals
+	// Present are those of them who are at a meeting, or represented there.
+	Present organising.Size
 }
 
 // SpecOn is [Poll.Spec] for a standing roll.
@@ -31,10 +33,10 @@ func (p *Poll) SpecOn(e Electorate) (*api.JobSpec, error) {
 }
 
 // specOn gives results by the breakdowns that are used.
-func (p *Poll) specOn(e Electorate, used []uint32) (*api.JobSpec, error) {
+func (p Poll) specOn(e Electorate, used []uint32) (*api.JobSpec, error) {
 	size := e.Crowds.Size()
-	if p.Unweighted {
-		size.Weight, e.Decimals = uint64(size.Voters), 0
+	if p.checkedIn = e.Present.Weight; p.Unweighted {
+		size.Weight, p.checkedIn, e.Decimals = uint64(size.Voters), uint64(e.Present.Voters), 0
 	}
 	spare := organising.StandingSpare(size.Voters, e.Roll.Size)
 	spec, err := p.sized(size, or(p.Spare, spare), e.Decimals)

@@ -18,11 +18,14 @@ type Term struct {
 // Terms puts into words all that decides who wins, for the organiser to read before paying. It goes by the request itself, and
 // not by what was written. It leaves out the times, which are shown in the reader's zone.
 func Terms(spec *api.JobSpec, voters organising.Size) []Term {
+	decimals := count.Decimals(spec.GetWeightDecimals())
 	terms := []Term{{"Title", spec.GetTitle()}}
 	for i, q := range Written(spec, nil) {
 		terms = append(append(terms, Term{fmt.Sprint("Question ", i+1), q.Text}), q.terms()...)
+		if asked := spec.Questions[i]; asked.GetBase() != nil {
+			terms[len(terms)-1].Text = baseTerm(asked, q.Majority, decimals)
+		}
 	}
-	decimals := count.Decimals(spec.GetWeightDecimals())
 	if spec.GetUnweighted() {
 		voters.Weight = uint64(voters.Voters) * decimals.One()
 	}

@@ -77,6 +77,10 @@ type Public struct {
 	ForElection string `json:"for_election,omitempty"`
 	// InMeeting marks a poll that a chair opens and closes in front of a room.
 	InMeeting bool `json:"in_meeting,omitempty"`
+	// Shown is set while the chair has it on the room's screen.
+	Shown Shown `json:"shown,omitzero"`
+	// MeetingQuorum is on a standing roll's own row.
+	MeetingQuorum MeetingQuorum `json:"meeting_quorum,omitzero"`
 	// Number is the network's, once the poll is launched.
 	Number  uint64    `json:"number,omitempty"`
 	Plan    plan.Poll `json:"plan"`

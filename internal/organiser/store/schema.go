@@ -71,7 +71,7 @@ const signinsSchema = `
 var replacedTables = []string{"settings", "rolls", "members", "register_files", "polls", "files", "results", "turnout", "messages"}
 
 // joinedTables keep their own rows too, in a restore.
-var joinedTables = []string{"signins", "history", "successions"}
+var joinedTables = []string{"signins", "history", "successions", "attendance"}
 
 // sealedColumns is by table.
 var sealedColumns = map[string]string{"settings": "value", "rolls": "registrar", "results": "content"}

@@ -141,7 +141,7 @@ func (s *Store) upgrade(tx *sql.Tx) error {
 		err = createTables(tx)
 	}
 	if err == nil {
-		_, err = tx.Exec(sendingsSchema + historySchema + successionsSchema + actionsSchema + staffSchema + signinsSchema)
+		_, err = tx.Exec(sendingsSchema + historySchema + successionsSchema + actionsSchema + staffSchema + attendanceSchema + signinsSchema)
 	}
 	if err != nil || s.key == nil {
 		return err

@@ -9,17 +9,18 @@ import (
 // Tables reads and writes a store. Those of the [Store] itself commit each statement, and those that [Store.Transact] lends are one transaction.
 // There is one connection, so code within a transaction must use only the tables that it was lent.
 type Tables struct {
-	Settings Settings
-	Polls    Polls
-	Files    Files
-	Members  Members
-	Voters   Voters
-	Turnout  Turnout
-	History  History
-	Messages Messages
-	Signins  Signins
-	Actions  Actions
-	Staff    Staff
+	Settings   Settings
+	Polls      Polls
+	Files      Files
+	Members    Members
+	Voters     Voters
+	Turnout    Turnout
+	History    History
+	Messages   Messages
+	Signins    Signins
+	Actions    Actions
+	Staff      Staff
+	Attendance Attendance
 }
 
 // A source is the database or a transaction.
@@ -31,7 +32,7 @@ type source interface {
 }
 
 func tablesOf(s source) *Tables {
-	return &Tables{Settings{s}, Polls{s}, Files{s}, Members{s}, Voters{s}, Turnout{s}, History{s}, Messages{s}, Signins{s}, Actions{s}, Staff{s}}
+	return &Tables{Settings{s}, Polls{s}, Files{s}, Members{s}, Voters{s}, Turnout{s}, History{s}, Messages{s}, Signins{s}, Actions{s}, Staff{s}, Attendance{s}}
 }
 
 // Transact makes all of some changes, or none.

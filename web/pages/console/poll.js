@@ -3,6 +3,7 @@
 import { h, notice } from "../common/dom.js";
 import { count, date, duration } from "../explorer/format.js";
 import { api, get, ticket } from "./api.js";
+import { attendanceTab } from "./attendance.js";
 import { contestsTab } from "./contests.js";
 import { button, confirm, dialog, editing, form, go, live, reload } from "./controls.js";
 import { contestWarnings, electionResultTab, electionTurnoutTab, membersTab } from "./election.js";
@@ -38,7 +39,7 @@ const tabsByStage = {
 
 const rollTabs = {
   draft: [["write", "1. Name", aboutRollTab], ["import", "2. Members", importTab], ["launch", "3. Make the roll", launchTab]],
-  open: [["invitations", "Links", invitationsTab], ["meeting", "Meeting", meetingTab], ["voters", "Members", votersTab]],
+  open: [["invitations", "Links", invitationsTab], ["meeting", "Meeting", meetingTab], ["attendance", "Attendance", attendanceTab], ["voters", "Members", votersTab]],
 };
 
 const ofElection = { turnout: electionTurnoutTab, result: electionResultTab };

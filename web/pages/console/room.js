@@ -7,6 +7,7 @@ import { number } from "../explorer/format.js";
 import { bar } from "../explorer/parts.js";
 import { get } from "./api.js";
 import { live } from "./controls.js";
+import { attendanceFigures, attendanceLine, isTaken, readAttendance } from "./present.js";
 import { may } from "./rights.js";
 import { quorumLine } from "./times.js";
 
@@ -21,7 +22,8 @@ export const isClosing = ({ close_moves = [] }) => close_moves.slice(-1).some(({
 const meetingMs = 12 * 3_600_000;
 
 /** @param {Status} poll */
-const isOfThisMeeting = ({ in_meeting, marked_aside, stage, closes_ms = Infinity }) => in_meeting && !marked_aside && stage !== "draft" && closes_ms > Date.now() - meetingMs;
+const isOfThisMeeting = ({ in_meeting, marked_aside, stage, closes_ms = Infinity, shown }) =>
+  !marked_aside && stage !== "draft" && Math.max(in_meeting ? closes_ms : 0, shown?.at_ms ?? 0) > Date.now() - meetingMs;
 
 /** @param {Status} [poll] */
 export const isUnderWay = (poll) => ["launching", "opening", "open"].includes(poll?.stage ?? "");
@@ -84,12 +86,13 @@ export async function progressOf(poll, readResult) {
 export async function roomPage(id) {
   const readResult = resultReader();
   const screen = async () => {
-    const { current, alsoOpen } = await readMeeting(id);
-    if (!current) return [h("h2.motion", "No vote is open yet"), h("p.muted", "Open your link now. Each motion appears there when voting opens.")];
+    const [{ current, alsoOpen }, attendance] = await Promise.all([readMeeting(id), readAttendance(id)]);
+    if (!current) return [h("h2.motion", "No vote is open yet"), isTaken(attendance) && attendanceFigures(attendance), h("p.muted", "Open your link now. Each motion appears there when voting opens.")];
     return [
       h("h2.motion", quoted(current.title)),
       await progressOf(current, readResult),
       current.stage === "open" && (current.trouble ? notice("warn", "This count may be out of date") : h("p.muted", "Open your link to vote.")),
+      isTaken(attendance) && attendanceLine(attendance),
       alsoOpen.map(({ title, voted, voters, quorum }) =>
         notice("busy", ["Still open: ", quoted(title)], `${number(voted)} of ${number(voters)} have voted.`, quorum && ` The quorum is ${quorum.met ? "met" : "not met"}.`)),
     ];

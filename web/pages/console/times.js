@@ -22,6 +22,7 @@ import { button, closeDialog, dialog, editing, form, instantOf, live, localInput
  * @property {boolean} [in_meeting]
  * @property {boolean} [is_election]
  * @property {string} [part_of] its election
+ * @property {{at_ms: number}} [shown] if the chair has put it on the room's screen
  * @property {boolean} [may_set_aside]
  * @property {boolean} [set_aside]
  * @property {boolean} [marked_aside]

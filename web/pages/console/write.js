@@ -34,7 +34,8 @@ const kinds = {
   ]],
   motion: ["For, against or abstain", {}, (edit, _, sides) => [
     sides(),
-    edit.text("majority", "Majority needed", "Such as 2/3 or 75%, of the votes for and against.", { placeholder: "Over half" }),
+    edit.text("majority", "Majority needed", "Such as 2/3 or 75%.", { placeholder: "Over half" }),
+    edit.choice("majority_of", "Of", [[undefined, "The votes for and against"], ["roll", "The whole roll"], ["present", "Those checked in at a meeting, at the launch"]]),
   ]],
   stv: ["Rank, with transfers (STV)", {}, (edit, options) => [
     options(),

@@ -12,13 +12,19 @@ const translated = (question) => ({
   options: question.options.map((text, i) => (text === sides[i] ? say(`motion.${text}`) : `${say(`motion.${sides[i]}`)}: ${text}`)),
 });
 
+/** @param {Pick<Question, "majority" | "base">} question */
+export function toCarry({ majority = "1/2", base }) {
+  const [part, whole] = majority.replace("%", "/100").split("/").map(Number);
+  const isHalf = 2 * part === whole;
+  if (!base) return isHalf ? say("motion.simple") : say("motion.majority", { majority });
+  const share = isHalf ? say("motion.overHalf") : say("motion.atLeast", { majority });
+  return base.of === "roll" ? say("motion.ofRoll", { share }) : say("motion.ofPresent", { share });
+}
+
 export const motion = {
   ...pick,
   /** @param {Question} question */
-  instruction({ majority = "1/2" }) {
-    const [part, whole] = majority.replace("%", "/100").split("/").map(Number);
-    return `${2 * part === whole ? say("motion.simple") : say("motion.majority", { majority })} ${say("motion.abstentions")}`;
-  },
+  instruction: (question) => `${toCarry(question)} ${say(question.base ? "motion.silence" : "motion.abstentions")}`,
   /** @type {typeof pick.controls} */
   controls: (question, ...rest) => pick.controls(translated(question), ...rest),
   /** @type {(question: Question, answer: number[]) => unknown[]} */

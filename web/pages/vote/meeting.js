@@ -2,6 +2,7 @@
 
 import { facts, h, notice, quoted } from "../common/dom.js";
 import { canSay, say, sayDate, sayNumber } from "../common/say.js";
+import { toCarry } from "../form/motion.js";
 import { now } from "./clock.js";
 import { isShowing, live, show, tell } from "./frame.js";
 import { shown, shownResult } from "./texts.js";
@@ -53,10 +54,10 @@ export function agenda(entries, isOneComing, leave) {
 }
 
 /** @type {(question: QuestionResult, isQuorate?: boolean) => unknown[]} */
-function verdictOf({ carried, majority, winners = [], tied = [], funds, by_lot }, isQuorate = true) {
+function verdictOf({ carried, majority, base, winners = [], tied = [], funds, by_lot }, isQuorate = true) {
   /** @type {(key: string, names: string[]) => unknown} */
   const named = (key, names) => names.length > 0 && h("p", h("strong", say(key)), " ", names.map((name, i) => [i > 0 && " · ", quoted(name)]));
-  if (carried !== undefined) return [h("p.verdict", say(carried ? "result.carried" : "result.lost")), majority && h("p.small", say("motion.majority", { majority }))];
+  if (carried !== undefined) return [h("p.verdict", say(carried ? "result.carried" : "result.lost")), (majority || base) && h("p.small", toCarry({ majority, base }))];
   return isQuorate ? [named(funds ? "result.funded" : "result.winners", winners), named("result.tied", tied), by_lot && h("p.small", say("result.byLot"))] : [];
 }
 
