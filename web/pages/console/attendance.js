@@ -33,7 +33,7 @@ function deskCard(roll, path) {
   /** @param {Attendee} member */
   const checkIn = (member) => {
     const present = member.attends !== "present";
-    const work = () => api("PUT", `${path}/attendees`, { voter: member.id, present }).then(() => `${labelOf(member)} is checked ${present ? "in" : "out"}.`);
+    const work = () => api("PUT", `${path}/attendees`, { voter: member.id, present });
     return button(`check-${member.id}`, present ? ".primary" : ".slight", [present ? "Check in" : "Check out", labelOf(member)], work);
   };
   const list = live(async () => {
