@@ -4784,6 +4784,8 @@ type Operator struct {
 	Edition uint32 `protobuf:"varint,300,opt,name=edition,proto3" json:"edition,omitempty"`
 	// When that last fell. It does not rise again for as long as it takes to be marked away.
 	EditionFellMs int64 `protobuf:"varint,301,opt,name=edition_fell_ms,json=editionFellMs,proto3" json:"edition_fell_ms,omitempty"`
+	// What it calls itself. Nobody vouches for that.
+	Name          string `protobuf:"bytes,302,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4977,6 +4979,13 @@ func (x *Operator) GetEditionFellMs() int64 {
 		return x.EditionFellMs
 	}
 	return 0
+}
+
+func (x *Operator) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 // Keeper is an operator that was asked to keep one seat's piece of every batch of a final job.
@@ -6549,7 +6558,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\fR\x02to\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x04R\x06amount\x12\x19\n" +
-	"\bwrite_id\x18\x04 \x01(\fR\awriteId\"\xf0\x05\n" +
+	"\bwrite_id\x18\x04 \x01(\fR\awriteId\"\x85\x06\n" +
 	"\bOperator\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12\x14\n" +
 	"\x05stake\x18\x03 \x01(\x04R\x05stake\x12*\n" +
@@ -6577,7 +6586,8 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\raway_since_ms\x18d \x01(\x03R\vawaySinceMs\x12\x18\n" +
 	"\adormant\x18e \x01(\bR\adormant\x12\x19\n" +
 	"\aedition\x18\xac\x02 \x01(\rR\aedition\x12'\n" +
-	"\x0fedition_fell_ms\x18\xad\x02 \x01(\x03R\reditionFellMs\"b\n" +
+	"\x0fedition_fell_ms\x18\xad\x02 \x01(\x03R\reditionFellMs\x12\x13\n" +
+	"\x04name\x18\xae\x02 \x01(\tR\x04name\"b\n" +
 	"\x06Keeper\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\fR\boperator\x12\x12\n" +

@@ -640,9 +640,11 @@ func (x *Transfer) GetAmount() uint64 {
 // the public epoch key attached. With no key, it raises the stake of an operator
 // that is already registered to this amount.
 type Register struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stake         uint64                 `protobuf:"varint,2,opt,name=stake,proto3" json:"stake,omitempty"`
-	Key           *EpochKey              `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Stake uint64                 `protobuf:"varint,2,opt,name=stake,proto3" json:"stake,omitempty"`
+	Key   *EpochKey              `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	// With no stake and no key: the name that a registered operator gives itself.
+	Name          string `protobuf:"bytes,300,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -689,6 +691,13 @@ func (x *Register) GetKey() *EpochKey {
 		return x.Key
 	}
 	return nil
+}
+
+func (x *Register) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 // Rotate has the public key attached. Its epoch must be later than the last.
@@ -1861,10 +1870,11 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\x06action\"2\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\fR\x02to\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"L\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"a\n" +
 	"\bRegister\x12\x14\n" +
 	"\x05stake\x18\x02 \x01(\x04R\x05stake\x12*\n" +
-	"\x03key\x18\x03 \x01(\v2\x18.quorumglass.v1.EpochKeyR\x03key\"4\n" +
+	"\x03key\x18\x03 \x01(\v2\x18.quorumglass.v1.EpochKeyR\x03key\x12\x13\n" +
+	"\x04name\x18\xac\x02 \x01(\tR\x04name\"4\n" +
 	"\x06Rotate\x12*\n" +
 	"\x03key\x18\x01 \x01(\v2\x18.quorumglass.v1.EpochKeyR\x03key\"\a\n" +
 	"\x05Leave\"3\n" +

@@ -17,13 +17,17 @@ var kinds = []string{"ledger", "box", "gateway", "operator", "signin"}
 func TestSystemdReadsEveryLineOfTheUnits(t *testing.T) {
 	for _, kind := range kinds {
 		name := "quorumglass-" + kind + ".service"
-		path := filepath.Join(t.TempDir(), name)
-		unit := strings.ReplaceAll(read(name), "/usr/local/bin/quorumglass", must(os.Executable())) // it must exist
-		must(0, os.WriteFile(path, []byte(unit), 0o644))
-		out, err := exec.Command(bugtest.Tool(t, "systemd-analyze"), "verify", path).CombinedOutput()
-		if err != nil || strings.Contains(string(out), name) {
-			t.Errorf("%s: %v: %s", name, err, out)
-		}
+		checkUnit(t, name, read(name))
+	}
+}
+
+func checkUnit(t *testing.T, name, text string) {
+	path := filepath.Join(t.TempDir(), name)
+	unit := strings.ReplaceAll(text, "/usr/local/bin/quorumglass", must(os.Executable())) // it must exist
+	must(0, os.WriteFile(path, []byte(unit), 0o644))
+	out, err := exec.Command(bugtest.Tool(t, "systemd-analyze"), "verify", path).CombinedOutput()
+	if err != nil || strings.Contains(string(out), name) {
+		t.Errorf("%s: %v: %s", name, err, out)
 	}
 }
 

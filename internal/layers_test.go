@@ -13,9 +13,10 @@ const module = "github.com/quorumglass/quorumglass/"
 // layers lists the folders from the top down. A package may import those of its
 // own layer and of any layer below.
 var layers = [][]string{
-	{"cmd", "blackbox", "deploy", "web/browsertest", "web/moduletest"},
+	{"cmd", "blackbox", "web/browsertest", "web/moduletest"},
 	{"internal/lab", "workloads"},
 	{"internal/cli"},
+	{"deploy"},
 	{"internal/organiser", "internal/resultview"},
 	{"audit"},
 	{"client"},

@@ -16,6 +16,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/cli/electioncmd"
 	"github.com/quorumglass/quorumglass/internal/cli/nodecmd"
+	"github.com/quorumglass/quorumglass/internal/cli/party"
 	"github.com/quorumglass/quorumglass/internal/cli/pollcmd"
 	"github.com/quorumglass/quorumglass/internal/cli/votecmd"
 	"github.com/quorumglass/quorumglass/internal/display"
@@ -133,7 +134,7 @@ func newRoot() *cobra.Command {
 	addSection(root, "Vote:", votecmd.VoteCommand(), votecmd.ReceiptCommand(), votecmd.BallotCommand())
 	addSection(root, "Audit:", auditcmd.AuditCommand(), auditcmd.ExportCommand(), auditcmd.CheckpointCommand())
 	addSection(root, "Keys and money:", genesisCommand(), keyCommand(), balanceCommand(), transferCommand())
-	addSection(root, "Run a network:", nodecmd.FoundCommand(), nodecmd.AmendCommand(), nodecmd.HandoverCommand(), nodecmd.WithResetTools(nodecmd.LedgerCommand()), nodecmd.BoxCommand(), nodecmd.WithOperatorTools(nodecmd.OperatorCommand()), nodecmd.GatewayCommand(), nodecmd.DoctorCommand())
+	addSection(root, "Run a network:", party.Command(), nodecmd.FoundCommand(), nodecmd.AmendCommand(), nodecmd.HandoverCommand(), nodecmd.WithResetTools(nodecmd.LedgerCommand()), nodecmd.BoxCommand(), nodecmd.WithOperatorTools(nodecmd.OperatorCommand()), nodecmd.GatewayCommand(), nodecmd.DoctorCommand())
 	command.ReadInBaseTen(root)
 	return root
 }

@@ -282,7 +282,7 @@ func (d *Desk) Review(ctx context.Context, id string) (*Review, error) {
 		Voters: spec.RollSize, Spare: spec.MaxVoters - spec.RollSize, Groups: spec.GroupNames(), MinBallots: spec.MinBallots,
 		GroupMinimum: spec.GroupMinimum, Warnings: proposed.warnings, Distinctive: proposed.voters.Distinctive(),
 		ClosesMs: spec.ClosesMs, Price: min(quote.Total(), max(quote.LeastTotal(), maxPageNumber)), LeastPrice: quote.LeastTotal(),
-		Refundable: quote.Fee, Odds: plan.Odds(spec), OpensMs: spec.OpensMs,
+		Refundable: quote.Fee, Odds: plan.Odds(spec, quote.Keepers), OpensMs: spec.OpensMs,
 	}
 	marks, err := d.PriceOfMarks(ctx, id)
 	if err != nil {

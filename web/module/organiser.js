@@ -83,7 +83,7 @@ class Organiser {
   /** A long poll gets the larger committee only if it fits that, and any fee and charge in its plan cover it. */
   async #offerFrom(call, plan) {
     const { settings, ...proved } = await this.#settingsFrom(call);
-    const [committee, fallback] = await committeesFrom(call, plan, settings.min_committee ?? 0);
+    const [committee, fallback] = await committeesFrom(call, plan, settings);
     const priceOf = (size) => quoteInLine(plan, (asked) => this.#priceFrom(call, asked, size, settings));
     const first = await priceOf(committee).catch((error) => (fallback && error.reason === "InvalidJob" ? undefined : Promise.reject(error)));
     const isAfforded = first && first.fee <= (plan.fee || Infinity) && first.maxCharge <= (plan.maxCharge || Infinity);

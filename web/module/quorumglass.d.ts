@@ -120,6 +120,9 @@ export interface Network {
   /** A "toy" network is for tests: its ballots are not secret. */
   readonly profile: "standard" | "toy";
 
+  /** Who keeps the network, by the names in its signed log, which may be old. Unnamed counts the replicas that have none. */
+  keepers(options?: Retrying): Promise<{ names: string[]; unnamed: number; foundedAlone: boolean }>;
+
   /** Fetches a poll, and checks its questions and key against the signed log. A true record may be old: turn picks another gateway to ask first.
    * In a handover's pause only the last era can prove it. Then cast sends no more than a ballot's stub until the new era proves the same key. */
   poll(id: number, options?: Retrying & { turn?: number }): Promise<Poll>;

@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"net/http"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/erawatch"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
@@ -53,6 +55,17 @@ type Finding struct {
 	Detail string `json:"detail"`
 	// Advice says what to do about a failed check.
 	Advice string `json:"advice,omitempty"`
+}
+
+// Write lists findings for a person.
+func Write(w io.Writer, findings []Finding) {
+	for _, finding := range findings {
+		if finding.OK {
+			fmt.Fprintf(w, "ok    %s: %s\n", finding.Check, display.Plain(finding.Detail))
+		} else {
+			fmt.Fprintf(w, "FAIL  %s: %s\n      %s\n", finding.Check, display.Plain(finding.Detail), finding.Advice)
+		}
+	}
 }
 
 func well(check, format string, args ...any) Finding {

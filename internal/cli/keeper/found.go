@@ -4,6 +4,8 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"path/filepath"
+	"strconv"
+	"strings"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger/ceremony"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
@@ -40,4 +42,22 @@ func Found(dir string, g *genesis.Genesis, replicas []string, shards [][]string)
 		}
 	}
 	return nil
+}
+
+// ParseFunds reads the opening balances of --fund.
+func ParseFunds(funds []string) ([]genesis.Account, error) {
+	var accounts []genesis.Account
+	for _, fund := range funds {
+		keyText, amountText, _ := strings.Cut(fund, "=")
+		key, err := keyfile.ParsePublic(keyText)
+		if err != nil {
+			return nil, fmt.Errorf("--fund: %w", err)
+		}
+		amount, err := strconv.ParseUint(amountText, 10, 64)
+		if err != nil {
+			return nil, fmt.Errorf("--fund %s: want KEY=AMOUNT, with a whole amount", fund)
+		}
+		accounts = append(accounts, genesis.Account{Key: genesis.Hex(key), Balance: amount})
+	}
+	return accounts, nil
 }

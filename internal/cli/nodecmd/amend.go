@@ -5,12 +5,9 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -18,11 +15,11 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/command"
+	"github.com/quorumglass/quorumglass/internal/cli/keeper"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
-	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -45,48 +42,10 @@ func (v settingsView) WriteText(w io.Writer) {
 	writeSettings(w, v.Settings.Settings)
 }
 
-// A proposal is the file that keepers pass round. It holds no secret.
-type proposal struct {
-	Network  genesis.Hex      `json:"network"`
-	Number   uint64           `json:"number"`
-	Settings genesis.Settings `json:"settings"`
-	// Signatures are by the replica's number.
-	Signatures map[uint32]genesis.Hex `json:"signatures"`
-}
-
-func readProposal(path string, g *genesis.Genesis) (*proposal, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	p := new(proposal)
-	if err := errors.Join(decoder.Decode(p), p.Settings.Check()); err != nil {
-		return nil, fmt.Errorf("%s is not a sound proposal: %w", path, err)
-	}
-	if id := g.ID(); !bytes.Equal(p.Network, id[:]) {
-		return nil, command.Usagef("%s is for another network than that of --genesis", path)
-	}
-	return p, nil
-}
-
-func (p *proposal) write(path string) error {
-	data, err := json.MarshalIndent(p, "", "  ")
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(path, append(data, '\n'), 0o644)
-}
-
-// amendment has no signatures yet.
-func (p *proposal) amendment() *api.Amendment {
-	return &api.Amendment{Number: p.Number, Settings: p.Settings.Text()}
-}
-
 func proposeCommand() *cobra.Command {
 	var added, dropped []string
 	var shards shardChanges
+	var parties partyChanges
 	cmd := &cobra.Command{
 		Use:   "propose FILE",
 		Short: "Write the present settings, with some changes, for the keepers to sign",
@@ -98,6 +57,7 @@ func proposeCommand() *cobra.Command {
 	cmd.Flags().StringArrayVar(&added, "add-gateway", nil, "a new gateway, as `KEY,URL`")
 	cmd.Flags().StringArrayVar(&dropped, "drop-gateway", nil, "the `URL` of a gateway to take out of every poll, open ones too")
 	shards.addFlags(cmd.Flags())
+	parties.addFlags(cmd.Flags())
 	return command.Network(cmd, func(ctx context.Context, s *command.Session, c *client.Client, args []string) error {
 		next, err := c.Settings(ctx)
 		if err = cmp.Or(err, next.CheckWhole()); err != nil {
@@ -115,15 +75,18 @@ func proposeCommand() *cobra.Command {
 		if next.Shards, err = shards.apply(next.Settings, c.Evidence().Era().Network.Roster()); err != nil {
 			return err
 		}
-		if err := next.Check(); err != nil {
+		if err := parties.apply(cmd.Flags(), &next.Settings, c.Evidence().Era().Network.Roster()); err != nil {
+			return err
+		}
+		if err := cmp.Or(next.Check(), next.CheckFifth()); err != nil {
 			return command.UsageError{Err: err}
 		}
 		id := c.Genesis().ID()
-		p := &proposal{Network: id[:], Number: next.Number, Settings: next.Settings}
+		p := &keeper.Proposal{Network: id[:], Number: next.Number, Settings: next.Settings}
 		if err := checkReplaceable(args[0], c.Genesis(), p.Number); err != nil {
 			return err
 		}
-		if err := p.write(args[0]); err != nil {
+		if err := p.Write(args[0]); err != nil {
 			return err
 		}
 		return s.Print(settingsView{next})
@@ -132,7 +95,7 @@ func proposeCommand() *cobra.Command {
 
 // checkReplaceable lets a proposal take the place only of another, which is unsigned or can no longer be put in force.
 func checkReplaceable(path string, g *genesis.Genesis, next uint64) error {
-	old, err := readProposal(path, g)
+	old, err := keeper.ReadProposal(path, g)
 	if err == nil && (len(old.Signatures) == 0 || old.Number < next) {
 		return nil
 	}
@@ -175,15 +138,15 @@ func signProposalCommand() *cobra.Command {
 		if at < 0 {
 			return command.Usagef("%s is not the key of any of this network's keepers", s.KeyPath)
 		}
-		p, err := readProposal(args[0], g)
+		p, err := keeper.ReadProposal(args[0], g)
 		if err != nil {
 			return err
 		}
 		if p.Signatures == nil {
 			p.Signatures = map[uint32]genesis.Hex{}
 		}
-		p.Signatures[uint32(at+1)] = ed25519.Sign(key, records.AmendmentMessage(g.ID(), p.amendment()))
-		if err := p.write(args[0]); err != nil {
+		p.Signatures[uint32(at+1)] = ed25519.Sign(key, records.AmendmentMessage(g.ID(), p.Amendment()))
+		if err := p.Write(args[0]); err != nil {
 			return err
 		}
 		if !s.JSON {
@@ -203,11 +166,7 @@ func submitProposalCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		amendment := p.amendment()
-		for _, replica := range slices.Sorted(maps.Keys(p.Signatures)) {
-			amendment.Signatures = append(amendment.Signatures, &api.Amendment_Signature{Replica: replica, Signature: p.Signatures[replica]})
-		}
-		if err := c.Amend(ctx, amendment); err != nil {
+		if err := c.Amend(ctx, p.Amendment()); err != nil {
 			return err
 		}
 		// They are made, so a read that fails is no failure of this command.
@@ -218,10 +177,10 @@ func submitProposalCommand() *cobra.Command {
 	})
 }
 
-func mergeProposals(paths []string, g *genesis.Genesis) (*proposal, error) {
-	merged := &proposal{Signatures: map[uint32]genesis.Hex{}}
+func mergeProposals(paths []string, g *genesis.Genesis) (*keeper.Proposal, error) {
+	merged := &keeper.Proposal{Signatures: map[uint32]genesis.Hex{}}
 	for i, path := range paths {
-		p, err := readProposal(path, g)
+		p, err := keeper.ReadProposal(path, g)
 		switch {
 		case err != nil:
 			return nil, err

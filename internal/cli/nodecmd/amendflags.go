@@ -69,5 +69,6 @@ func writeSettings(w io.Writer, s genesis.Settings) {
 			fmt.Fprintf(w, "gateway\t%x,%s\n", []byte(gateway.Key), strings.TrimSuffix(gateway.URL+","+gateway.Address, ","))
 		}
 		writeShards(w, s.Shards)
+		writeParties(w, s)
 	})
 }

@@ -3,7 +3,6 @@ package nodecmd
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -12,20 +11,11 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/cli/doctor"
-	"github.com/quorumglass/quorumglass/internal/display"
 )
 
 type doctorView []doctor.Finding
 
-func (v doctorView) WriteText(w io.Writer) {
-	for _, finding := range v {
-		if finding.OK {
-			fmt.Fprintf(w, "ok    %s: %s\n", finding.Check, display.Plain(finding.Detail))
-		} else {
-			fmt.Fprintf(w, "FAIL  %s: %s\n      %s\n", finding.Check, display.Plain(finding.Detail), finding.Advice)
-		}
-	}
-}
+func (v doctorView) WriteText(w io.Writer) { doctor.Write(w, v) }
 
 func DoctorCommand() *cobra.Command {
 	config := doctor.Config{Now: time.Now}

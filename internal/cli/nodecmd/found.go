@@ -6,7 +6,6 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -36,7 +35,8 @@ everybody needs, and a secret folder for each replica.
 
 This machine sees every key, so however many replicas there are, the network is only
 as honest as whoever runs it. That suits trials. An organisation that keeps such a
-network still needs at least four replicas, of which three must sign.`,
+network still needs at least four replicas, of which three must sign. Its name ends
+in "(founded alone)", which voters see.`,
 	}
 	alone.Flags().StringArrayVar(&shards, "shard", nil, "the `ADDRESS,...` of each replica's box in a shard that runs apart; with any, no box is inside the replicas")
 	planningCommand(alone, func(w io.Writer, folder string, g *genesis.Genesis, replicas []string) error {
@@ -47,7 +47,9 @@ network still needs at least four replicas, of which three must sign.`,
 		return foundAlone(w, folder, g, replicas, shards)
 	})
 	found := command.Group("found", "Found a network", plan, joinCommand(), alone)
-	found.Long = `Found a network. Do it once. A replica with an empty disk never founds a network by
+	found.Long = `Found a network by passing files round; "quorumglass party" does it over the network.
+
+Do it once. A replica with an empty disk never founds a network by
 itself, since that would look just like the loss of everything.`
 	return found
 }
@@ -86,7 +88,7 @@ func safeSigners(keepers int) (int, error) {
 		return 0, command.WithHint(command.Usagef("three keepers must choose: with --signers 2 any one of them can fork the ledger, and with --signers 3 it stops while any one is down"),
 			"four keepers have neither fault")
 	}
-	return 2*keepers/3 + 1, nil
+	return genesis.TwoThirds(keepers), nil
 }
 
 func foundAlone(w io.Writer, folder string, g *genesis.Genesis, replicas, shardLists []string) error {
@@ -98,6 +100,7 @@ func foundAlone(w io.Writer, folder string, g *genesis.Genesis, replicas, shardL
 	if g.Signers == 0 && len(replicas) > 3 {
 		g.Signers, _ = safeSigners(len(replicas)) // it fails only for three
 	}
+	g.Name += genesis.AloneMark
 	if err := keeper.Found(folder, g, replicas, shards); err != nil {
 		return err
 	}
@@ -116,9 +119,7 @@ func foundAlone(w io.Writer, folder string, g *genesis.Genesis, replicas, shardL
 
 // planningCommand gives cmd the flags that describe a network, and makes it call run.
 func planningCommand(cmd *cobra.Command, run func(w io.Writer, folder string, g *genesis.Genesis, replicas []string) error) *cobra.Command {
-	g := genesis.New("quorumglass", "standard")
-	g.Settings = genesis.Recommended()
-	g.Capacity, g.DropHistory = genesis.ShardCapacity, true // journal/founding-defaults.md
+	g := genesis.ForUse("quorumglass", "standard")
 	var replicas, gateways, funds []string
 	var retention, awayAfter time.Duration
 	cmd.Args = cobra.ExactArgs(1)
@@ -127,7 +128,7 @@ func planningCommand(cmd *cobra.Command, run func(w io.Writer, folder string, g 
 		if err := checkReplicas(replicas); err != nil {
 			return err
 		}
-		if g.Accounts, err = parseFunds(funds); err != nil {
+		if g.Accounts, err = keeper.ParseFunds(funds); err != nil {
 			return err
 		}
 		if g.Gateways, err = parseGateways(gateways, g.AllowPrivate); err != nil {
@@ -184,21 +185,4 @@ func parseGateways(texts []string, allowPrivate bool) ([]genesis.Gateway, error)
 		gateways = append(gateways, genesis.Gateway{Key: genesis.Hex(key), URL: strings.TrimSuffix(parts[1], "/")})
 	}
 	return gateways, nil
-}
-
-func parseFunds(funds []string) ([]genesis.Account, error) {
-	var accounts []genesis.Account
-	for _, fund := range funds {
-		keyText, amountText, _ := strings.Cut(fund, "=")
-		key, err := keyfile.ParsePublic(keyText)
-		if err != nil {
-			return nil, fmt.Errorf("--fund: %w", err)
-		}
-		amount, err := strconv.ParseUint(amountText, 10, 64)
-		if err != nil {
-			return nil, fmt.Errorf("--fund %s: want KEY=AMOUNT, with a whole amount", fund)
-		}
-		accounts = append(accounts, genesis.Account{Key: genesis.Hex(key), Balance: amount})
-	}
-	return accounts, nil
 }

@@ -2,6 +2,7 @@ package nodecmd
 
 import (
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -13,11 +14,13 @@ import (
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/node/operator"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 type operatorView struct {
 	Identity   display.HexBytes `json:"identity"`
+	Name       string           `json:"name,omitempty"`
 	Status     string           `json:"status"`
 	Stake      uint64           `json:"stake"`
 	Epoch      uint64           `json:"epoch"`
@@ -52,6 +55,9 @@ func operatorStatus(o *api.Operator) string {
 func (v operatorView) WriteText(w io.Writer) {
 	display.Table(w, func(w io.Writer) {
 		fmt.Fprintf(w, "Operator\t%s\n", v.Identity)
+		if v.Name != "" {
+			fmt.Fprintf(w, "Calls itself\t%q\n", v.Name)
+		}
 		fmt.Fprintf(w, "Status\t%s: %s\n", v.Status, statusMeanings[v.Status])
 		fmt.Fprintf(w, "Stake\t%d\n", v.Stake)
 		fmt.Fprintf(w, "Key epoch\t%d\n", v.Epoch)
@@ -80,22 +86,37 @@ func WithOperatorTools(node *cobra.Command) *cobra.Command {
 		}
 		return showOperator(ctx, s, c, identity)
 	})
-	leave := command.Network(&cobra.Command{
+	writing := func(cmd *cobra.Command, write func(ctx context.Context, c *client.Client, key ed25519.PrivateKey, args []string) error) *cobra.Command {
+		return command.Network(cmd, func(ctx context.Context, s *command.Session, c *client.Client, args []string) error {
+			useIdentity(s)
+			key, err := s.Key()
+			if err != nil {
+				return command.WithHint(err, "name the operator's keys folder with --keys")
+			}
+			if err := write(ctx, c, key, args); err != nil {
+				return err
+			}
+			return showOperator(ctx, s, c, keyfile.Public(key))
+		})
+	}
+	leave := writing(&cobra.Command{
 		Use:   "leave",
 		Short: "Stop being drawn, and get the stake back once its polls have ended and its ballots are handed over",
 		Args:  cobra.NoArgs,
-	}, func(ctx context.Context, s *command.Session, c *client.Client, _ []string) error {
-		useIdentity(s)
-		key, err := s.Key()
-		if err != nil {
-			return command.WithHint(err, "name the operator's keys folder with --keys")
-		}
-		if err := c.Leave(ctx, key); err != nil {
-			return err
-		}
-		return showOperator(ctx, s, c, keyfile.Public(key))
+	}, func(ctx context.Context, c *client.Client, key ed25519.PrivateKey, _ []string) error {
+		return c.Leave(ctx, key)
 	})
-	for _, cmd := range []*cobra.Command{status, leave} {
+	name := writing(&cobra.Command{
+		Use:   "name NAME",
+		Short: "Publish a name, which is shown as the operator's own claim",
+		Args:  cobra.ExactArgs(1),
+	}, func(ctx context.Context, c *client.Client, key ed25519.PrivateKey, args []string) error {
+		if err := genesis.CheckName(args[0]); err != nil {
+			return command.UsageError{Err: err}
+		}
+		return c.Submit(ctx, key, &api.Write{Action: &api.Write_Register{Register: &api.Register{Name: args[0]}}})
+	})
+	for _, cmd := range []*cobra.Command{status, name, leave} {
 		cmd.Flags().StringVar(&keysDir, "keys", "keys", "the operator's keys `folder`")
 		cmd.Flags().MarkHidden("key")
 		node.AddCommand(cmd)
@@ -116,6 +137,7 @@ func showOperator(ctx context.Context, s *command.Session, c *client.Client, ide
 	}
 	return s.Print(operatorView{
 		Identity:   identity,
+		Name:       o.GetName(),
 		Status:     operatorStatus(o),
 		Stake:      o.GetStake(),
 		Epoch:      o.GetKey().GetEpoch(),

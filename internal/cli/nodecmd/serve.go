@@ -13,6 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorumglass/quorumglass/internal/cli/keeper"
+	"github.com/quorumglass/quorumglass/internal/net/erawatch"
+	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/node/box"
 	"github.com/quorumglass/quorumglass/internal/node/gateway"
 	"github.com/quorumglass/quorumglass/internal/node/ledger"
@@ -120,7 +122,7 @@ It dials the ledger, and needs no open port.`,
 
 func GatewayCommand() *cobra.Command {
 	var config gateway.Config
-	var keys string
+	var keys, proposal string
 	cmd := &cobra.Command{
 		Use:   "gateway",
 		Short: "Run a gateway, which serves the API and the web pages to the public",
@@ -154,6 +156,7 @@ cannot start from old disks unnoticed.`,
 	// Gives each client behind a reverse proxy its own limits. Off, because anyone can write the header. Turn it
 	// on if only the proxy can reach the gateway. Not measured, and no journal entry.
 	flags.StringVar(&config.ClientHeader, "client-header", "", "behind a reverse proxy: the `header` in which it names the client")
+	flags.StringVar(&proposal, "submit", "", "a signed proposal's `file`, to put in force once the ledger opens")
 	return serveNode(cmd, ":8080", func(ctx context.Context, n node) (err error) {
 		if config.Identity, err = readIdentity(keys); err != nil {
 			return err
@@ -163,6 +166,13 @@ cannot start from old disks unnoticed.`,
 		}
 		config.Genesis, config.Listener, config.Proxy = n.genesis, n.listener, n.proxy
 		config.Log, config.Metrics, config.Ready = n.log, n.metrics, n.readyAndThrifty(ctx)
+		if proposal != "" {
+			p, err := keeper.ReadProposal(proposal, n.genesis)
+			if err != nil {
+				return err
+			}
+			go p.SubmitOnceOpen(ctx, erawatch.Config{Genesis: n.genesis, Ledgers: config.Ledgers, Log: n.log}, transport.Dialer{Proxy: n.proxy})
+		}
 		config.KeysDir = keys
 		config.Certificate.Folder = filepath.Join(keys, "acme")
 		return gateway.Run(ctx, config)

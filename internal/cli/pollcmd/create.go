@@ -351,7 +351,7 @@ func (cr *creation) quote(ctx context.Context, s *command.Session, c *client.Cli
 		if list.File != "" && !s.JSON {
 			list.writeSummary(s.Notes)
 		}
-		v.Odds, v.Skipped = plan.Odds(quote.Spec), list.Skipped
+		v.Odds, v.Skipped = plan.Odds(quote.Spec, quote.Keepers), list.Skipped
 		return nil, s.Print(v)
 	}
 	if !s.JSON {

@@ -10,6 +10,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
 type quoteView struct {
@@ -19,9 +20,10 @@ type quoteView struct {
 	Charge  uint64      `json:"charge"`
 	Total   uint64      `json:"total"`
 	// ForExtension is the part of the total that pays for the time from the close to the LatestClose.
-	ForExtension uint64    `json:"for_extension"`
-	LatestClose  time.Time `json:"latest_close,omitzero"`
-	Odds         string    `json:"-"`
+	ForExtension uint64          `json:"for_extension"`
+	LatestClose  time.Time       `json:"latest_close,omitzero"`
+	Odds         string          `json:"-"`
+	Keepers      genesis.Keepers `json:"keepers"`
 }
 
 func newQuoteView(ctx context.Context, c *client.Client, quote *organising.Quote, voters organising.Size) (v quoteView, err error) {
@@ -32,7 +34,7 @@ func newQuoteView(ctx context.Context, c *client.Client, quote *organising.Quote
 
 // describeQuote leaves out what takes another quote to know.
 func describeQuote(quote *organising.Quote, voters organising.Size) quoteView {
-	v := quoteView{Fee: quote.Fee, Charge: quote.Charge, Total: quote.Total()}
+	v := quoteView{Fee: quote.Fee, Charge: quote.Charge, Total: quote.Total(), Keepers: quote.Keepers}
 	v.Terms = append(plan.Terms(quote.Spec, voters), plan.Term{Name: "Voters", Text: fmt.Sprint(voters.Voters)})
 	if opens := quote.Spec.GetOpensMs(); opens != 0 {
 		v.Terms = append(v.Terms, plan.Term{Name: "Opens", Text: display.LocalTime(display.LedgerTime(opens))})

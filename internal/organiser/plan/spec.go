@@ -17,6 +17,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/picture"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -127,16 +128,20 @@ func CheckSize(profileName string, spec *api.JobSpec) error {
 	return records.CheckFit(profile, spec, false)
 }
 
-// Odds says how safe a poll's committee is against a faction with a tenth of the stake, and against its members' going for good.
-// It ends with what the poll reveals even if its committee is honest.
-func Odds(spec *api.JobSpec) string {
+// Odds says who keeps the network, and how safe a poll's committee is against a faction with a tenth of the stake, and against its members' going for good.
+// It gives no chances where those would mislead. It ends with what the poll reveals even if its committee is honest.
+func Odds(spec *api.JobSpec, keepers genesis.Keepers) string {
 	n, t := int(spec.GetCommittee()), int(spec.GetThreshold())
+	keptBy := KeptBy(keepers, spec.GetThreshold())
+	if keepers.PartiesOnly || keepers.Readers(t) == 1 {
+		return keptBy + fmt.Sprintf(" The key is split among %d computers. If fewer than %d are left at the close, the votes can never be counted.", n, t) + revealed(spec)
+	}
 	chances, err := sortition.OddsOf(n, t, 0.1)
 	if err != nil {
 		return ""
 	}
 	worse, _ := sortition.OddsOf(n, t, 0.2) // it has just taken n and t
-	return fmt.Sprintf("The key is split among %d computers drawn by lot, and it takes %d of them to open anything. "+
+	return keptBy + fmt.Sprintf(" The key is split among %d computers drawn by lot, and it takes %d of them to open anything. "+
 		"Someone who ran a tenth of the network would have %s of being able to read the votes. "+
 		"If fewer than %[2]d are left at the close, the votes can never be counted. That has %[4]s if a tenth of the network's computers go for good during the poll, and %[5]s if a fifth do.",
 		n, t, oneChanceIn(1/chances.Captured), oneChanceIn(1/chances.LacksThreshold), oneChanceIn(1/worse.LacksThreshold)) + revealed(spec)

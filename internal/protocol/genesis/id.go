@@ -69,7 +69,10 @@ func (g *Genesis) checkID() error {
 	if len(hash) != sha256.Size || (g.AccountsHash != nil && !bytes.Equal(g.AccountsHash, hash)) {
 		return errors.New("the accounts do not have the hash that it gives for them")
 	}
-	return checkPortable(g.briefFields())
+	// No genesis has these, and earlier editions must judge a charter as if they could not read them.
+	known := *g
+	known.Parties, known.DormantAfterMs = nil, 0
+	return checkPortable(known.briefFields())
 }
 
 // checkPortable refuses a number that JavaScript would round, and a character

@@ -63,6 +63,16 @@ type Settings struct {
 	// Founding turns it on. An upgraded network has promised receipts for good, so there it is
 	// off until the keepers have told their users (journal/dropping-history.md).
 	DropHistory bool `json:"drop_history,omitempty"`
+
+	// The rest are from edition 5, and are never in a genesis.
+	// Parties name those who keep the replicas.
+	Parties []Party `json:"parties,omitempty"`
+	// PartiesOnly admits no operator but theirs, and makes the least committee the default. It gains that no party can buy
+	// more seats. It is off since it shuts volunteers out; "party found" turns it on, for a few operators (journal/parties.md).
+	PartiesOnly bool `json:"parties_only,omitempty"`
+	// DormantAfterMs, if set, replaces the three days after which an absent operator leaves the draw whatever its stake. It gains
+	// new polls after over half of the stake has died. It is off since censors could then pick committees sooner (journal/parties.md).
+	DormantAfterMs int64 `json:"dormant_after_ms,omitempty"`
 }
 
 // Nominal returns settings for trials, where a poll costs one coin and the rest is free.

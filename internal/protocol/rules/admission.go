@@ -30,7 +30,7 @@ func (s *State) checkGateways(spec *api.JobSpec) error {
 
 // checkSuccession refuses settings that cannot follow those in force.
 func (s *State) checkSuccession(next genesis.Settings) error {
-	if err := cmp.Or(s.genesis.Roster().CheckShards(next.Shards), next.CheckFollows(s.settings)); err != nil {
+	if err := cmp.Or(s.genesis.Roster().CheckShards(next.Shards), next.CheckFollows(s.settings), next.CheckFifth()); err != nil {
 		return api.Refuse(api.Reason_REASON_MALFORMED, "%v", err)
 	}
 	return s.checkWidePolls(s.genesis, next)

@@ -45,8 +45,10 @@ func (s *State) planCharter(command *rulespb.Charter, now int64) (plan, error) {
 	switch {
 	case err != nil:
 		return refuse(api.Reason_REASON_MALFORMED, "%v", err)
-	case next.Settings.Text() != charter.Settings:
+	case !s.knows(next.Settings, charter.Settings):
 		return refuse(api.Reason_REASON_MALFORMED, "the charter's settings are not in their one encoding, or have one that this edition does not know")
+	case next.CheckFifth() != nil:
+		return refuse(api.Reason_REASON_MALFORMED, "%v", next.CheckFifth())
 	case charter.TimeMs <= s.genesis.Charter().GetTimeMs() || charter.SettingsNumber <= s.amended.GetNumber():
 		return refuse(api.Reason_REASON_TOO_LATE, "the era or the settings have changed since the charter was written; write it again")
 	case charter.TimeMs > now+MaxCharterLead.Milliseconds():

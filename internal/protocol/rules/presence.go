@@ -5,6 +5,7 @@ package rules
 // two more rules keep polls from being sold a dead committee.
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -24,7 +25,7 @@ const (
 
 // retireAbsent takes those who have been away for days out of the registry.
 func (s *State) retireAbsent() {
-	now, limit := s.step.now, dormantAfter*s.genesis.AwayAfterMs
+	now, limit := s.step.now, cmp.Or(s.settings.DormantAfterMs, dormantAfter*s.genesis.AwayAfterMs)
 	if now < s.roster.nextDormantMs {
 		return
 	}

@@ -34,6 +34,8 @@ type roster struct {
 	nextExpiryMs int64
 	// Before nextDormantMs, nobody has been away for long enough to leave the registry.
 	nextDormantMs int64
+	// vetted says that everybody whom the settings do not admit is leaving.
+	vetted bool
 }
 
 type frozenRegistry struct {

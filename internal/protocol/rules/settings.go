@@ -20,7 +20,7 @@ func (s *State) planAmend(w *rulespb.Write, amendment *api.Amendment) (plan, err
 	switch {
 	case err != nil:
 		return refuse(api.Reason_REASON_MALFORMED, "%v", err)
-	case settings.Text() != amendment.Settings || (settings.BatchCapacity != 0 && s.edition < SecondEdition),
+	case !s.knows(settings, amendment.Settings) || (settings.BatchCapacity != 0 && s.edition < SecondEdition),
 		settings.NeedsBoxEdition() && s.edition < ThirdEdition:
 		return refuse(api.Reason_REASON_MALFORMED, "the settings are not in their one encoding, or have one that this edition does not know")
 	case number == last && amendment.Settings == s.amended.GetSettings():
@@ -49,6 +49,7 @@ func (s *State) planAmend(w *rulespb.Write, amendment *api.Amendment) (plan, err
 func (s *State) putSettings(settings genesis.Settings, number, leaf uint64, losses []*rulespb.Amended_Loss) {
 	before := s.settings.Gateways
 	s.settings = settings
+	s.roster.vetted, s.roster.nextDormantMs = false, 0
 	s.noteListings(before)
 	s.amended = &rulespb.Amended{Number: number, Settings: settings.Text(), Leaf: leaf, Charter: s.genesis.Charter(), Losses: losses}
 	s.changed.amended = s.amended

@@ -31,9 +31,13 @@ export function defaultCommittees(plan, present, least) {
   return [...(mayLast ? [lasting.seats] : []), Math.max((isSmall ? small : usual).seats, least)];
 }
 
-/** Goes by one gateway's count of the operators that are present. @type {(call: Call, plan: Plan, least: number) => Promise<number[]>} */
-export async function committeesFrom(call, plan, least) {
+/**
+ * Goes by one gateway's count of the operators that are present. A network of a few parties has set its own size.
+ * @type {(call: Call, plan: Plan, settings: {min_committee?: number, parties_only?: boolean}) => Promise<number[]>}
+ */
+export async function committeesFrom(call, plan, { min_committee: least = 0, parties_only: isOfParties }) {
   if (plan.committee) return [plan.committee];
+  if (isOfParties) return [Math.max(least, plan.threshold ?? 0, 1)];
   const { operators = 0, operatorsAway = 0 } = plan.threshold ? {} : await call("GetStatus", {});
   return defaultCommittees(plan, operators - operatorsAway, least);
 }

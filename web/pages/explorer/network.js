@@ -2,6 +2,7 @@
 
 import { digits, facts, fill, h, notice, patch, quoted } from "../common/dom.js";
 import { count, date, duration, number, percent } from "./format.js";
+import { keepersCard } from "./keepers.js";
 import { ask, keepFresh, status } from "./live.js";
 import { card, heading, table, tiles } from "./parts.js";
 
@@ -11,7 +12,7 @@ const quorumPatienceMs = 5000;
 export function networkPage(main) {
   const [health, details] = [h("div", { id: "health", role: "status" }), h("div.stack")];
   let genesis;
-  fill(main, heading("Network", "The ledger orders every step of every poll, and signs a log of them."), health, details);
+  fill(main, heading("Network", "The ledger orders every step of every poll, and signs a log of them."), health, keepersCard(), details);
   keepFresh(main, 2000, async () => {
     genesis ??= JSON.parse((await ask("GetGenesis", { brief: true })).genesis);
     // Only a quorum of replicas can give a checkpoint, whereas any one gives its status.

@@ -1,6 +1,6 @@
 // All operators, and one operator's page.
 
-import { digits, facts, fill, h, patch } from "../common/dom.js";
+import { digits, facts, fill, h, patch, quoted } from "../common/dom.js";
 import { number, percent } from "./format.js";
 import { ask, keepFresh, listAll, showMissing, status } from "./live.js";
 import { bar, card, heading, operatorLink, paged, searchBox, table, tiles } from "./parts.js";
@@ -79,7 +79,7 @@ function presence({ away, asideUntilMs, leaving, left }) {
 function operatorTable(shown, all) {
   const largest = largestStake(all);
   return table("Operators", [
-    ["Operator", ({ identity }) => operatorLink(identity)],
+    ["Operator", ({ identity, name }) => [operatorLink(identity), name && h("span.muted.small", " calls itself ", quoted(name))]],
     ["State", presence],
     ["Stake", ({ stake = 0 }) => h("div.turnout", bar(Number(stake), largest), number(stake)), ".wide.turnout-column"],
     ["Open polls", ({ openJobs }) => number(openJobs), ".end"],
@@ -106,6 +106,7 @@ export function operatorPage(main, identity) {
       card("Identity", presence(operator),
         digits(identity),
         facts(["Key epoch", number(operator.key?.epoch)]),
+        operator.name && h("p", "It calls itself ", quoted(operator.name), ". Nobody has vouched for that."),
       ),
     );
   });

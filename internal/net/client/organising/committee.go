@@ -42,11 +42,14 @@ func DefaultCommittees(spec *api.JobSpec, present int, least uint32) []uint32 {
 	return []uint32{max(usual.seats, least)}
 }
 
-// committeesFrom goes by one gateway's count of the operators that are present.
-func committeesFrom(ctx context.Context, g *client.Gateway, spec *api.JobSpec, least uint32) ([]uint32, error) {
+// committeesFrom goes by one gateway's count of the operators that are present. A network of a few parties has set its own size.
+func committeesFrom(ctx context.Context, g *client.Gateway, spec *api.JobSpec, settings client.Settings) ([]uint32, error) {
+	least := uint32(settings.MinCommittee)
 	switch {
 	case spec.Committee > 0:
 		return []uint32{spec.Committee}, nil
+	case settings.PartiesOnly:
+		return []uint32{max(least, spec.Threshold, 1)}, nil
 	case spec.Threshold > 0:
 		return DefaultCommittees(spec, 0, least), nil
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/price"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
@@ -32,6 +33,8 @@ type Quote struct {
 	Charge uint64
 	// LeastCharge is the lowest that any gateway gave. A charge has no proof, so only this one is a reason not to try.
 	LeastCharge uint64
+	// Keepers are those whom the poll must trust, as the settings of the quote name them.
+	Keepers genesis.Keepers
 
 	leastFee uint64
 }
@@ -115,7 +118,7 @@ func (c *Client) Quote(ctx context.Context, spec *api.JobSpec) (*Quote, error) {
 	for charge := range charges.Range {
 		least = min(least, charge.(uint64))
 	}
-	return &Quote{Spec: spec, Fee: spec.Fee, Charge: quote.Charge, LeastCharge: least, leastFee: quote.Fee}, nil
+	return &Quote{Spec: spec, Fee: spec.Fee, Charge: quote.Charge, LeastCharge: least, Keepers: quote.Keepers, leastFee: quote.Fee}, nil
 }
 
 // offerFrom returns one gateway's least fee and charge. The ledger takes whatever
@@ -129,7 +132,7 @@ func (c *Client) offerFrom(ctx context.Context, g *client.Gateway, spec *api.Job
 	settings := shown.Settings
 	spec = WithDefaults(&client.Genesis{Settings: settings.Settings}, spec)
 	sizeBlankLock(c.Trusted(), spec)
-	sizes, err := committeesFrom(ctx, g, spec, uint32(settings.MinCommittee))
+	sizes, err := committeesFrom(ctx, g, spec, settings)
 	if err != nil {
 		return offer{}, err
 	}
@@ -148,7 +151,8 @@ func (c *Client) offerFrom(ctx context.Context, g *client.Gateway, spec *api.Job
 	}
 	most := price.LeastFee(settings.Settings, spec, time.Now().Add(-client.WriteLifetime).UnixMilli())
 	if quoted.GetLeastFee() <= most {
-		return offer{Quote{Spec: spec, Fee: quoted.GetLeastFee(), Charge: quoted.GetCharge()}, settings.Number, shown.Signed}, nil
+		keepers := c.Evidence().Era().Network.KeepersUnder(settings.Settings)
+		return offer{Quote{Spec: spec, Fee: quoted.GetLeastFee(), Charge: quoted.GetCharge(), Keepers: keepers}, settings.Number, shown.Signed}, nil
 	}
 	later, err := c.SettingsFrom(ctx, g)
 	if err != nil || later.Number != settings.Number {

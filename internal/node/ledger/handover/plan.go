@@ -54,7 +54,7 @@ func Plan(chain *era.Chain, inForce evidence.Settings, wish Wish, now time.Time)
 	if wish.Signers != 0 {
 		next.Signers = wish.Signers
 	} else if len(next.Replicas) > len(present.Replicas) {
-		next.Signers = 2*len(next.Replicas)/3 + 1
+		next.Signers = genesis.TwoThirds(len(next.Replicas))
 	}
 	if err := era.CheckHandover(present, inForce.Settings, &next); err != nil {
 		return Paper{}, err

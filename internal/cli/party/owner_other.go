@@ -1,0 +1,5 @@
+//go:build !unix
+
+package party
+
+func matchOwner(string) error { return nil }
