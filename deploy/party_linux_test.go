@@ -198,8 +198,9 @@ func TestPartiesGuide(t *testing.T) {
 		find(`(?s)(Soup +1 .*Salad +1 )`, organiser.organise("results", fmt.Sprint(poll+1), "--wait"))
 		organiser.organise("audit", fmt.Sprint(poll+1))
 	}
-	host.organise("audit", "log")
 	find(`(Calls itself +"Shed")`, host.organise("operator", "name", "Shed", "--keys", host.path("operator/keys")))
+	host.organise("audit", "log")
+	find(`(files match)`, host.organise("pages", "check", newcomer.url()))
 }
 
 // checkPackaging has the real tools read the party's files, and finds each of the dashboard's metrics where Prometheus would look.

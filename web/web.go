@@ -41,8 +41,8 @@ const securityPolicy = "default-src 'none'; script-src 'self'; worker-src 'self'
 func Handler(briefGenesis, key []byte) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+StaticPath, Static())
-	given := map[string]any{"genesis": string(briefGenesis), "key": hex.EncodeToString(key)}
-	vote := lazily(func() *file { return page("vote", "'none'", given) })
+	told := given{Genesis: string(briefGenesis), Key: hex.EncodeToString(key)}
+	vote := lazily(func() *file { return page("vote", "'none'", told) })
 	mux.Handle("GET /vote", vote)
 	explorer := lazily(func() *file { return page("explorer", "'none'", nil) })
 	for _, pattern := range []string{"/{$}", "/polls/{id}", "/results/{id}", "/operators", "/operators/{identity}", "/network"} {
@@ -97,6 +97,7 @@ func Static() http.Handler {
 type staticFiles struct {
 	*http.ServeMux
 	folder string
+	names  []string
 }
 
 var static = sync.OnceValue(func() staticFiles {
@@ -107,7 +108,7 @@ var static = sync.OnceValue(func() staticFiles {
 	for _, name := range names {
 		fmt.Fprintf(hash, "%s %x\n", name, sha256.Sum256(read(name)))
 	}
-	files := staticFiles{http.NewServeMux(), fmt.Sprintf("%s%x/", StaticPath, hash.Sum(nil)[:8])}
+	files := staticFiles{http.NewServeMux(), fmt.Sprintf("%s%x/", StaticPath, hash.Sum(nil)[:8]), names}
 	for _, name := range names {
 		files.Handle(files.folder+path.Base(name), lazily(func() *file {
 			return newFile(read(name), path.Ext(name), "public, max-age=31536000, immutable", securityPolicy)

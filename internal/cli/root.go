@@ -132,7 +132,7 @@ func newRoot() *cobra.Command {
 	addSection(root, "Try it:", demoCommand(), devnetCommand())
 	addSection(root, "Run a poll:", pollcmd.ConsoleCommand(), pollcmd.RollCommand(), pollcmd.PollCommand(), electioncmd.Command(), pollcmd.SigninCommand(), pollcmd.ResultsCommand(), pollcmd.CountCommand(), pollcmd.OddsCommand())
 	addSection(root, "Vote:", votecmd.VoteCommand(), votecmd.ReceiptCommand(), votecmd.BallotCommand())
-	addSection(root, "Audit:", auditcmd.AuditCommand(), auditcmd.ExportCommand(), auditcmd.CheckpointCommand())
+	addSection(root, "Audit:", auditcmd.AuditCommand(), auditcmd.ExportCommand(), auditcmd.CheckpointCommand(), auditcmd.PagesCommand())
 	addSection(root, "Keys and money:", genesisCommand(), keyCommand(), balanceCommand(), transferCommand())
 	addSection(root, "Run a network:", party.Command(), nodecmd.FoundCommand(), nodecmd.AmendCommand(), nodecmd.HandoverCommand(), nodecmd.WithResetTools(nodecmd.LedgerCommand()), nodecmd.BoxCommand(), nodecmd.WithOperatorTools(nodecmd.OperatorCommand()), nodecmd.GatewayCommand(), nodecmd.DoctorCommand())
 	command.ReadInBaseTen(root)

@@ -79,6 +79,7 @@ type shared struct {
 	archives *backup.Archives
 	backups  *backup.Console
 	config   Config
+	linkTo   []string
 	// leave ends this process's turn at the desk.
 	leave func()
 	// mirror, if set, copies an issuing elsewhere too, before the network hears of it.

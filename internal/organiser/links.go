@@ -39,9 +39,18 @@ func (d *Desk) issuer(id string) (*issuer, error) {
 	return d.issuerOf(c, p)
 }
 
+// LinkTo has links lead to some sites, in place of the gateways. Call it before any other method.
+func (d *Desk) LinkTo(sites []string) { d.linkTo = sites }
+
+// LinkTo is as for a desk.
+func (d *Door) LinkTo(sites []string) { d.desk.LinkTo(sites) }
+
 // issuerOf is for a poll in any stage.
 func (d *Desk) issuerOf(c *client.Client, p *Poll) (*issuer, error) {
 	sites := p.SiteURLs()
+	if len(d.linkTo) > 0 {
+		sites = d.linkTo
+	}
 	if len(sites) == 0 {
 		return nil, Problem("This poll has no site at which to vote. Tell whoever runs the network.")
 	}

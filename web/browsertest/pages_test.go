@@ -52,6 +52,7 @@ func TestPages(t *testing.T) {
 	}{
 		{"VoteOnAPhone", w.voteOnAPhone},
 		{"VoteByKeyboard", w.voteByKeyboard},
+		{"VoteFromAStaticSite", w.voteFromAStaticSite},
 		{"LoseTheConnection", w.loseTheConnection},
 		{"VoteTwice", w.voteTwice},
 		{"AfterALostPoll", w.afterALostPoll},

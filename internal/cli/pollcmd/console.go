@@ -27,6 +27,7 @@ func ConsoleCommand() *cobra.Command {
 	var port int
 	var noBrowser bool
 	var sharing sharingFlags
+	var linkTo []string
 	cmd := &cobra.Command{
 		Use:   "console",
 		Short: "Run polls from your browser",
@@ -46,6 +47,7 @@ at your OpenID provider.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			secret := newPassphrase(cmd)
 			return WithDesk(dir, secret.keys(), func(desk *organiser.Desk, dir string) error {
+				desk.LinkTo(linkTo)
 				if sharing.Signin.URL != "" {
 					return sharing.serve(cmd, desk, dir, secret.text)
 				}
@@ -68,6 +70,7 @@ at your OpenID provider.`,
 	// Opens no window. Off, because the console is used through one. Turn it on where there is no screen, or to
 	// choose the browser. Not measured, and no journal entry.
 	cmd.Flags().BoolVar(&noBrowser, "no-browser", false, "do not open a browser")
+	addLinkTo(cmd.Flags(), &linkTo)
 	sharing.addTo(cmd)
 	cmd.AddCommand(backupCommand(&dir), restoreCommand(&dir))
 	return cmd

@@ -37,7 +37,11 @@ const registrarHelp = "the key `file` that signs passes (default a key for this 
 func (i *issuer) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&i.registrarPath, "registrar", "", registrarHelp)
 	flags.StringVar(&i.path, "credentials", "", "the new CSV `file` for the passes (default one named for the poll)")
-	flags.StringSliceVar(&i.sites, "link-to", nil, "the `URL` of a gateway whose page the links may open (default all of the poll's gateways)")
+	addLinkTo(flags, &i.sites)
+}
+
+func addLinkTo(flags *pflag.FlagSet, sites *[]string) {
+	flags.StringSliceVar(sites, "link-to", nil, "the `URL` of a gateway, or of a site with the files of \"pages export\", whose page the links open (default all of the poll's gateways)")
 }
 
 // checkFile finds what would stop the passes from being written, while that still costs nothing.

@@ -38,6 +38,7 @@ type outreach struct {
 	// isForRoll says that the number is a standing roll's.
 	isForRoll    bool
 	issuer       issuer
+	linkTo       []string
 	registerPath string
 	mail         outbox.Mail
 	text         organiser.Text
@@ -62,6 +63,7 @@ func (o *outreach) bareCommand(cmd *cobra.Command, run func(ctx context.Context,
 	cmd.Flags().SortFlags = false
 	cmd.Flags().StringVar(&o.registerPath, "register", "", "the poll's register `file` (default the one in this folder)")
 	cmd.Flags().StringVar(&o.issuer.registrarPath, "registrar", "", registrarHelp)
+	addLinkTo(cmd.Flags(), &o.linkTo)
 	return command.User(cmd, func(ctx context.Context, s *command.Session, args []string) error { return run(ctx, s, args[0]) })
 }
 
@@ -76,6 +78,7 @@ func (o *outreach) withDesk(ctx context.Context, s *command.Session, poll string
 		return err
 	}
 	defer desk.Close()
+	desk.LinkTo(o.linkTo)
 	lent := &lentDesk{desk.Desk, desk.ID}
 	// A reminder lasts only as long as its command, which may have been killed.
 	if err := desk.Outbox.DropReminders(lent.id); err != nil {

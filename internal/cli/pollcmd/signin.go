@@ -44,6 +44,7 @@ added, at your provider. It reads a register, or with --console a console's fold
 	flags.StringVar(&f.consoleDir, "console", "", "the `folder` of the console that has it, in place of a register")
 	flags.StringVar(&listen, "listen", "127.0.0.1:8000", "the `address` to serve on")
 	flags.StringVar(&config.URL, "url", "", "the `URL` at which members reach this site")
+	addLinkTo(flags, &f.linkTo)
 	addProviderFlags(flags, &config)
 	flags.StringVar(&config.Claim, "oidc-claim", "", "know members by this `claim`, such as sub or oid, which the roll has as their name (default their verified address)")
 	flags.StringVar(&config.Group, "oidc-group", "", "admit only members who also have this `group` in their claim of groups")
@@ -59,6 +60,7 @@ added, at your provider. It reads a register, or with --console a console's fold
 			return err
 		}
 		defer door.Close()
+		door.LinkTo(f.linkTo)
 		stopFollowing := door.FollowSites(ctx)
 		defer stopFollowing()
 		config.Admit, config.Log = door.Admit, slog.New(slog.NewTextHandler(s.Notes, nil))

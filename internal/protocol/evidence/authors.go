@@ -177,7 +177,7 @@ func operatorDeeds(op *api.Operator, written bool) []deed {
 	return append(deeds, deed{what: "the change to the operator", author: op.GetIdentity(), fits: func(w *api.Write) bool {
 		switch action := w.Action.(type) {
 		case *api.Write_Register:
-			return action.Register.GetStake() <= op.GetStake()
+			return action.Register.GetStake() <= op.GetStake() && (action.Register.GetName() == "" || action.Register.GetName() == op.GetName())
 		case *api.Write_Rotate:
 			return proto.Equal(action.Rotate.GetKey(), op.GetKey())
 		case *api.Write_Leave:

@@ -25,7 +25,8 @@ func (s *State) dismissOutsiders() {
 	s.roster.vetted = true
 	for _, identity := range distinct(slices.Collect(maps.Keys(s.operators))) {
 		if op := s.operators[identity]; !s.settings.Admits(op.Identity) {
-			s.beginLeaving(op)
+			// Audits let only an absent operator's record change without its signature. Its next heartbeat makes it present again.
+			s.beginLeaving(op, true)
 		}
 	}
 }

@@ -1,5 +1,7 @@
 // The time, for a device whose own clock may be wrong. It decides only what is shown: the network decides what is in time.
 
+import { votePath } from "./site.js";
+
 /** A reply's date is cut to whole seconds. */
 const roughMs = 1000;
 
@@ -17,7 +19,7 @@ export function checkClock() {
 
 async function compare() {
   const askedMs = Date.now();
-  const { headers } = await fetch("/vote", { method: "HEAD", cache: "no-store", signal: AbortSignal.timeout(15_000) });
+  const { headers } = await fetch(votePath, { method: "HEAD", cache: "no-store", signal: AbortSignal.timeout(15_000) });
   const saidMs = Date.parse(headers.get("Date") ?? "");
   if (saidMs > Date.now() + roughMs || saidMs < askedMs - 2 * roughMs) aheadMs = saidMs - Date.now();
 }

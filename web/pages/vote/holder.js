@@ -5,6 +5,7 @@ import { h, notice, quoted } from "../common/dom.js";
 import { say, sayDate } from "../common/say.js";
 import { cover, setBanner } from "./frame.js";
 import { forgetPass, SeenLinks } from "./storage.js";
+import { votePath } from "./site.js";
 
 /** @import { Network, Voter } from "../../module/quorumglass.js" */
 
@@ -105,6 +106,6 @@ export class Holder {
   leave() {
     forgetPass();
     this.#seen.keepName(undefined);
-    location.replace("/vote");
+    location.replace(votePath);
   }
 }

@@ -7,9 +7,7 @@ import { Holder, showKnownName } from "./holder.js";
 import { preview } from "./preview.js";
 import * as screens from "./screens.js";
 import { addressOf, Drawer, forgetPass, readAddress, rememberLink, stateAt, voterInAddress } from "./storage.js";
-
-// The page came from the gateway, so it may as well bring the genesis, and save a request.
-const given = JSON.parse(document.getElementById("given").textContent);
+import { firstGateways, given } from "./site.js";
 
 dropStrayTaps();
 
@@ -20,8 +18,7 @@ async function start() {
   const { voter, pass, opened } = readAddress();
   const [loaded] = performance.getEntriesByType("navigation");
   const roundTripMs = loaded && loaded.responseEnd - loaded.requestStart;
-  // This gateway can be reached where the page came from, whatever URL it is listed at.
-  const network = await connect({ gateways: [location.origin], reachAt: { [given.key]: location.origin }, genesis: given.genesis, roundTripMs });
+  const network = await connect({ ...firstGateways(), genesis: given.genesis, roundTripMs });
   startFrame(network);
 
   const holder = pass && holderOf(pass);
@@ -75,4 +72,5 @@ addEventListener("pageshow", ({ persisted }) => {
 });
 
 if (given.preview) preview(given.preview, given.details);
-else start().catch(screens.refused);
+// A static site may lack the header that forbids frames, in which another page could steer the voter's taps.
+else if (top === self) start().catch(screens.refused);

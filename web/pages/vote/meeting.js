@@ -7,6 +7,7 @@ import { now } from "./clock.js";
 import { isShowing, live, show, tell } from "./frame.js";
 import { shown, shownResult } from "./texts.js";
 import { warningOf } from "./warning.js";
+import { resultsAddress } from "./site.js";
 
 /** @import { AgendaItem, QuestionResult, Result } from "../../module/quorumglass.js" */
 /** @typedef {AgendaItem & {isElection?: true, address: string, hasVoted: boolean, isDue: boolean}} Entry */
@@ -82,6 +83,6 @@ export function resultCard(counted, id = "result") {
     result.quorum_met === false && notice("warn", say("result.noQuorum")),
     (result.shut_out || result.full) && notice("warn", warningOf(result.shut_out, result.full)),
     result.questions.map((question) => [question.text && (id === "result" || question.text !== result.title) && h("h3", quoted(question.text)), verdictOf(question, result.quorum_met), figuresOf(question)]),
-    h("p.muted.small", say("result.turnout", result), " ", result.weight !== result.ballots && [say("result.weighted", result), " "], say("result.checked"), " ", h("a", { href: `/results/${result.poll}`, target: "_blank" }, say("result.more"))),
+    h("p.muted.small", say("result.turnout", result), " ", result.weight !== result.ballots && [say("result.weighted", result), " "], say("result.checked"), " ", h("a", { href: resultsAddress(result.poll), target: "_blank" }, say("result.more"))),
   );
 }

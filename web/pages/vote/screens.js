@@ -13,6 +13,7 @@ import { isFinal, wordsFor } from "./refusals.js";
 import { addressOf } from "./storage.js";
 import { shown } from "./texts.js";
 import { warningOf } from "./warning.js";
+import { resultsAddress, votePath } from "./site.js";
 
 export { askForCode } from "./changing.js";
 export { tell } from "./frame.js";
@@ -22,7 +23,7 @@ const settleMs = 500;
 
 export const eyebrow = (text) => h("p.eyebrow", text);
 export const titleOf = (poll) => quoted(shown(poll).title || say("poll.numbered", { poll: String(poll.id ?? "") }));
-export const pollLink = (id, key) => h("a.button", { href: `/results/${id}` }, say(key));
+export const pollLink = (id, key) => h("a.button", { href: resultsAddress(id) }, say(key));
 export const dock = (status, ...contents) => h("div.dock", h("p", status), contents);
 export const whyFailed = ({ failure, maySetAside, shutOutSigns }) => say(failure === "Cancelled" && maySetAside ? "failed.setAside" : canSay(`failed.${failure}`) ? `failed.${failure}` : "failed.network") + (shutOutSigns ? ` ${warningOf(shutOutSigns)}.` : "");
 export const notCast = (poll, isChange) => say(poll.isPreview ? "preview" : isChange ? "change.notCast" : "notCast");
@@ -232,7 +233,7 @@ export function failed(poll) {
 /** A reload with no connection would give the browser's own error page, and lose this one. */
 export async function reloadIfReachable() {
   tell({ isOffline: false });
-  await fetch("/vote", { method: "HEAD", cache: "no-store" }).then(() => location.reload(), () => tell({ isOffline: true }));
+  await fetch(votePath, { method: "HEAD", cache: "no-store" }).then(() => location.reload(), () => tell({ isOffline: true }));
 }
 
 export function wordsOfRefusal(error) {

@@ -3,6 +3,8 @@
 // receipt reveal nothing of the vote, so they stay on the device, shared by its tabs.
 // So does a change code, which is of no use without the pass. Openings are never stored.
 
+import { votePath } from "./site.js";
+
 const passKey = "quorumglass/pass";
 const offeredKey = "quorumglass/offered";
 const latestKey = "quorumglass/latest";
@@ -30,7 +32,7 @@ function store(storage, key, value) {
 
 /** A voter's address names the poll and serial. It is no secret, and finds the receipt later. */
 export function addressOf({ poll, serial }) {
-  return `/vote#${poll}/${serial}`;
+  return `${votePath}#${poll}/${serial}`;
 }
 
 function voterAt(address) {
@@ -53,7 +55,7 @@ export function readAddress() {
   const pass = fragment.replace(/^(qg[\w-]+).*/, "$1"); // a sentence or a mail program may add to a link
   keepPass(pass);
   attempt(() => sessionStorage.removeItem(offeredKey));
-  history.replaceState(null, "", "/vote");
+  history.replaceState(null, "", votePath);
   return { voter: null, pass, opened: { name: new URLSearchParams(fragment).get("name") } };
 }
 

@@ -1,0 +1,122 @@
+package web
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"html"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// given is what a voting page is told. A gateway's has its key, and a static site's has the URLs of some gateways.
+type given struct {
+	Gateways []string `json:"gateways,omitempty"`
+	Genesis  string   `json:"genesis"`
+	Key      string   `json:"key,omitempty"`
+}
+
+// Site returns the voting page as files that any site can serve, from any folder.
+func Site(briefGenesis []byte, gateways []string) map[string][]byte {
+	files := voterFiles()
+	files["vote/index.html"] = votingPage(given{Gateways: gateways, Genesis: string(briefGenesis)})
+	return files
+}
+
+// voterFiles are all that the voting page can load.
+func voterFiles() map[string][]byte {
+	files := map[string][]byte{}
+	for _, name := range static().names {
+		if base := path.Base(name); base != "console.js" && base != "explorer.js" {
+			files[strings.TrimPrefix(static().folder, "/")+base] = read(name)
+		}
+	}
+	return files
+}
+
+// votingPage carries its own policy if no gateway serves it.
+func votingPage(g given) []byte {
+	served := page("vote", "'none'", g)
+	if g.Gateways == nil {
+		return served.plain
+	}
+	policy, _, _ := strings.Cut(served.header.Get("Content-Security-Policy"), "; frame-ancestors") // which only a header can set
+	const charset = `<meta charset="utf-8">`
+	text := strings.Replace(string(served.plain), charset,
+		charset+`<meta http-equiv="Content-Security-Policy" content="`+html.EscapeString(policy)+`"><meta name="referrer" content="no-referrer">`, 1)
+	return []byte(strings.ReplaceAll(text, `"`+static().folder, `"..`+static().folder))
+}
+
+// ErrDiffers says that a site serves something else than this build's voting page.
+var ErrDiffers = errors.New("it is not this version's voting page for this network")
+
+var givenInPage = regexp.MustCompile(`<script type="application/json" id="given">(.*?)</script>`)
+
+// CheckSite fetches the voting page of a gateway or a static site, and every file that it can load.
+// It returns how many there are, if each is this build's to the byte.
+func CheckSite(ctx context.Context, transport http.RoundTripper, site string, briefGenesis []byte) (files int, _ error) {
+	address, err := url.Parse(strings.TrimRight(site, "/") + "/vote")
+	if err != nil {
+		return 0, err
+	}
+	served, address, err := fetch(ctx, transport, address, true)
+	if err != nil {
+		return 0, err
+	}
+	var g given
+	if found := givenInPage.FindSubmatch(served); found == nil || json.Unmarshal(found[1], &g) != nil {
+		return 0, fmt.Errorf("%w: %s is some other page", ErrDiffers, address)
+	} else if g.Genesis != string(briefGenesis) {
+		return 0, fmt.Errorf("%w: %s has another genesis", ErrDiffers, address)
+	} else if !bytes.Equal(served, votingPage(g)) {
+		return 0, fmt.Errorf("%w: %s has been changed, or is of another version", ErrDiffers, address)
+	}
+	root, wanted := "/", voterFiles()
+	if g.Gateways != nil {
+		root = "../"
+	}
+	for _, name := range slices.Sorted(maps.Keys(wanted)) {
+		served, from, err := fetch(ctx, transport, address.ResolveReference(&url.URL{Path: root + name}), false)
+		if err != nil {
+			return 0, err
+		} else if !bytes.Equal(served, wanted[name]) {
+			return 0, fmt.Errorf("%w: %s has been changed", ErrDiffers, from)
+		}
+	}
+	return len(wanted) + 1, nil
+}
+
+// fetch follows no redirect but a folder's to its name with a slash. After any other, a browser would load files from where nobody has looked.
+func fetch(ctx context.Context, transport http.RoundTripper, address *url.URL, mayBeFolder bool) ([]byte, *url.URL, error) {
+	const longest = 8 << 20
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address.String(), nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", address, err)
+	}
+	defer response.Body.Close()
+	to, err := response.Location()
+	switch isRedirect := err == nil && response.StatusCode/100 == 3; {
+	case isRedirect && mayBeFolder && to.String() == address.String()+"/":
+		return fetch(ctx, transport, to, false)
+	case isRedirect || response.Header.Get("Refresh") != "":
+		return nil, nil, fmt.Errorf("%w: %s sends browsers elsewhere", ErrDiffers, address)
+	case response.StatusCode == http.StatusNotFound:
+		return nil, nil, fmt.Errorf("%w: %s is missing", ErrDiffers, address)
+	case response.StatusCode != http.StatusOK:
+		return nil, nil, fmt.Errorf("%s gives status %d", address, response.StatusCode)
+	}
+	body, err := io.ReadAll(io.LimitReader(response.Body, longest))
+	return body, address, err
+}

@@ -1,0 +1,52 @@
+package web
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/fstest"
+)
+
+func TestCheckSite(t *testing.T) {
+	brief, scripts := []byte(`{"name":"ours"}`), strings.TrimPrefix(static().folder, "/")
+	serving := func(name, old, changed string) http.Handler {
+		files := fstest.MapFS{}
+		for path, data := range Site(brief, []string{"https://gateway.example"}) {
+			if path == name {
+				data = []byte(strings.Replace(string(data), old, changed, 1))
+			}
+			files["ballots/"+path] = &fstest.MapFile{Data: data}
+		}
+		return http.FileServerFS(files)
+	}
+	sound := serving("", "", "")
+	for name, c := range map[string]struct {
+		site    http.Handler
+		folder  string
+		differs bool
+	}{
+		"a gateway":         {Handler(brief, []byte{1}), "", false},
+		"a static site":     {sound, "/ballots/", false},
+		"another network":   {Handler([]byte(`{"name":"theirs"}`), []byte{1}), "", true},
+		"no page":           {sound, "/other", true},
+		"an added script":   {serving("vote/index.html", "<body>", "<body><script src=x.js></script>"), "/ballots", true},
+		"more given":        {serving("vote/index.html", `{"gateways"`, `{"preview":{},"gateways"`), "/ballots", true},
+		"a changed worker":  {serving(scripts+"worker.js", "", "leak();"), "/ballots", true},
+		"changed sentences": {serving(scripts+"fr.json", "", " "), "/ballots", true},
+		"a script that is sent for elsewhere": {http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasSuffix(r.URL.Path, "vote.js") && r.URL.RawQuery == "" {
+				http.Redirect(w, r, r.URL.Path+"?again", http.StatusFound)
+				return
+			}
+			sound.ServeHTTP(w, r)
+		}), "/ballots", true},
+	} {
+		server := httptest.NewServer(c.site)
+		files, err := CheckSite(t.Context(), server.Client().Transport, server.URL+c.folder, brief)
+		if server.Close(); errors.Is(err, ErrDiffers) != c.differs || (!c.differs && (err != nil || files < 3)) {
+			t.Errorf("%s: %d files, %v", name, files, err)
+		}
+	}
+}
