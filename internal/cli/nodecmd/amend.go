@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/cli/amending"
 	"github.com/quorumglass/quorumglass/internal/cli/command"
-	"github.com/quorumglass/quorumglass/internal/cli/keeper"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
@@ -82,7 +82,7 @@ func proposeCommand() *cobra.Command {
 			return command.UsageError{Err: err}
 		}
 		id := c.Genesis().ID()
-		p := &keeper.Proposal{Network: id[:], Number: next.Number, Settings: next.Settings}
+		p := &amending.Proposal{Network: id[:], Number: next.Number, Settings: next.Settings}
 		if err := checkReplaceable(args[0], c.Genesis(), p.Number); err != nil {
 			return err
 		}
@@ -95,7 +95,7 @@ func proposeCommand() *cobra.Command {
 
 // checkReplaceable lets a proposal take the place only of another, which is unsigned or can no longer be put in force.
 func checkReplaceable(path string, g *genesis.Genesis, next uint64) error {
-	old, err := keeper.ReadProposal(path, g)
+	old, err := amending.ReadProposal(path, g)
 	if err == nil && (len(old.Signatures) == 0 || old.Number < next) {
 		return nil
 	}
@@ -138,7 +138,7 @@ func signProposalCommand() *cobra.Command {
 		if at < 0 {
 			return command.Usagef("%s is not the key of any of this network's keepers", s.KeyPath)
 		}
-		p, err := keeper.ReadProposal(args[0], g)
+		p, err := amending.ReadProposal(args[0], g)
 		if err != nil {
 			return err
 		}
@@ -177,10 +177,10 @@ func submitProposalCommand() *cobra.Command {
 	})
 }
 
-func mergeProposals(paths []string, g *genesis.Genesis) (*keeper.Proposal, error) {
-	merged := &keeper.Proposal{Signatures: map[uint32]genesis.Hex{}}
+func mergeProposals(paths []string, g *genesis.Genesis) (*amending.Proposal, error) {
+	merged := &amending.Proposal{Signatures: map[uint32]genesis.Hex{}}
 	for i, path := range paths {
-		p, err := keeper.ReadProposal(path, g)
+		p, err := amending.ReadProposal(path, g)
 		switch {
 		case err != nil:
 			return nil, err

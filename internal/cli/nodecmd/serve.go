@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quorumglass/quorumglass/internal/cli/amending"
 	"github.com/quorumglass/quorumglass/internal/cli/keeper"
 	"github.com/quorumglass/quorumglass/internal/net/erawatch"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
@@ -167,7 +168,7 @@ cannot start from old disks unnoticed.`,
 		config.Genesis, config.Listener, config.Proxy = n.genesis, n.listener, n.proxy
 		config.Log, config.Metrics, config.Ready = n.log, n.metrics, n.readyAndThrifty(ctx)
 		if proposal != "" {
-			p, err := keeper.ReadProposal(proposal, n.genesis)
+			p, err := amending.ReadProposal(proposal, n.genesis)
 			if err != nil {
 				return err
 			}

@@ -9,7 +9,7 @@ import (
 	"os"
 	"slices"
 
-	"github.com/quorumglass/quorumglass/internal/cli/keeper"
+	"github.com/quorumglass/quorumglass/internal/cli/amending"
 	"github.com/quorumglass/quorumglass/internal/net/rendezvous"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/ceremony"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
@@ -87,7 +87,7 @@ func (t terms) plan(members []member) *genesis.Genesis {
 type founded struct {
 	terms
 	genesis *genesis.Genesis
-	names   *keeper.Proposal
+	names   *amending.Proposal
 	number  int
 }
 
@@ -126,9 +126,9 @@ func found(ctx context.Context, exchange rendezvous.Exchange, f folder, own hell
 
 // signNames binds the names to the id, which cannot cover them. Every keeper's key in the
 // genesis must sign the one list, so parties who have the same id have the same names.
-func signNames(ctx context.Context, exchange rendezvous.Exchange, f folder, g *genesis.Genesis, members []member) (*keeper.Proposal, error) {
+func signNames(ctx context.Context, exchange rendezvous.Exchange, f folder, g *genesis.Genesis, members []member) (*amending.Proposal, error) {
 	id := g.ID()
-	names := &keeper.Proposal{Network: id[:], Number: 1, Settings: g.Settings, Signatures: map[uint32]genesis.Hex{}}
+	names := &amending.Proposal{Network: id[:], Number: 1, Settings: g.Settings, Signatures: map[uint32]genesis.Hex{}}
 	names.Settings.PartiesOnly = true
 	for i, m := range members {
 		if err := m.checkSeat(g.Replicas[i]); err != nil {

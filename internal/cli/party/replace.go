@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/cli/keeper"
+	"github.com/quorumglass/quorumglass/internal/cli/amending"
 	"github.com/quorumglass/quorumglass/internal/net/erawatch"
 	"github.com/quorumglass/quorumglass/internal/net/rendezvous"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
@@ -54,7 +54,7 @@ func (n network) id() genesis.Hex { return new(n.present().ID())[:] }
 func readNetwork(ctx context.Context, g *genesis.Genesis) (network, error) {
 	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
 	defer cancel()
-	ledger, err := keeper.Reach(ctx, erawatch.Config{Genesis: g}, transport.Dialer{})
+	ledger, err := amending.Reach(ctx, erawatch.Config{Genesis: g}, transport.Dialer{})
 	if err != nil {
 		return network{}, err
 	}

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/cli/keeper"
+	"github.com/quorumglass/quorumglass/internal/cli/amending"
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/erawatch"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
@@ -78,7 +78,7 @@ func (f folder) payNewcomer(ctx context.Context, g *genesis.Genesis) error {
 	if err := cmp.Or(err, unreadable, keyErr); err != nil {
 		return err
 	}
-	replicas, err := keeper.Reach(ctx, erawatch.Config{Genesis: g}, transport.Dialer{})
+	replicas, err := amending.Reach(ctx, erawatch.Config{Genesis: g}, transport.Dialer{})
 	if err != nil {
 		return err
 	}

@@ -1,4 +1,5 @@
-package keeper
+// Package amending has the file in which keepers sign new settings, and a way to the replicas that needs no gateway.
+package amending
 
 import (
 	"bytes"
