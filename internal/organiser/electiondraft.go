@@ -231,7 +231,7 @@ func (d *Desk) reviewElection(ctx context.Context, c *client.Client, key ed25519
 	}
 	sum, first := quotes.Sum(), quotes[0].Spec
 	review := &Review{
-		ClosesMs: first.ClosesMs, OpensMs: first.OpensMs, Refundable: sum.Fee, Odds: plan.Odds(first),
+		ClosesMs: first.ClosesMs, OpensMs: first.OpensMs, Refundable: sum.Fee, Odds: plan.Odds(first, quotes[0].Keepers),
 		Price: min(sum.Total(), max(sum.LeastTotal(), maxPageNumber)) + forRoll, LeastPrice: sum.LeastTotal() + forRoll,
 	}
 	review.EarliestCloseMs, review.LatestCloseMs = first.CloseRange()
@@ -246,7 +246,7 @@ func (d *Desk) reviewElection(ctx context.Context, c *client.Client, key ed25519
 			review.Distinctive++
 		}
 		if slices.ContainsFunc(spec.Questions, func(q *api.Question) bool { return q.Kind == api.Question_KIND_STV }) {
-			review.Odds = plan.Odds(spec)
+			review.Odds = plan.Odds(spec, quote.Keepers)
 		}
 	}
 	_, warning, err := d.Outbox.Forecast(int(review.Voters), draft.Closes())

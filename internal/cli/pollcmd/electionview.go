@@ -21,6 +21,7 @@ type electionQuoteView struct {
 	Charge   uint64   `json:"charge"`
 	ForRoll  uint64   `json:"for_roll"`
 	Total    uint64   `json:"total"`
+	KeptBy   string   `json:"kept_by"`
 	Warnings []string `json:"warnings,omitempty"`
 	Skipped  []int    `json:"skipped_rows,omitempty"`
 
@@ -41,6 +42,7 @@ func newElectionQuoteView(d *election.Draft, quotes election.Quotes, forRoll uin
 	sum := quotes.Sum()
 	sum.Charge = price.Add(sum.Charge, forRoll)
 	v := electionQuoteView{Title: d.Title, Fee: sum.Fee, Charge: sum.Charge, ForRoll: forRoll, Total: sum.Total(), Warnings: d.Warnings(), Skipped: sample.Skipped, sample: sample}
+	v.KeptBy = plan.KeptBy(quotes[0].Keepers, quotes[0].Spec.Threshold)
 	for i, quote := range quotes {
 		spec, voters := quote.Spec, d.Requests[i].Voters
 		terms := append(describeQuote(quote, voters).Terms,
@@ -61,6 +63,7 @@ func (v electionQuoteView) WriteText(w io.Writer) {
 	}
 	fmt.Fprintf(w, "This election of %s costs %d: fees of %d, which come back for a contest that fails, and charges of %d, which do not.\n",
 		display.Count(len(v.Contests), "contest"), v.Total, v.Fee, v.Charge)
+	fmt.Fprintln(w, v.KeptBy)
 	for _, warning := range v.Warnings {
 		fmt.Fprintf(w, "Warning: %s.\n", display.Plain(warning))
 	}
