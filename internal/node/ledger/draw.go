@@ -11,6 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/ledger/backlog"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/drawing"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 const (
@@ -20,6 +21,9 @@ const (
 	// drawRetry is how often parts are repeated, and how soon a new leader, or one
 	// whose draw failed, looks for undrawn jobs.
 	drawRetry = 100 * time.Millisecond
+	// A look at the line of undrawn jobs takes about a microsecond for each, and every entry calls for one. So
+	// once there are more than shortLine, looks are spaced by perUndrawn for each, and a request's cost stays the same.
+	shortLine, perUndrawn = 64, 20 * time.Microsecond
 )
 
 var errFalsePart = errors.New("its part of a beacon does not verify")
@@ -47,7 +51,8 @@ type drawer struct {
 	*node
 	table *drawing.Table
 	// pacers has one for each shard, so that keys are made faster with more of them.
-	pacers map[uint32]*backlog.Pacer
+	pacers   map[uint32]*backlog.Pacer
+	nextLook time.Time
 
 	proposing sync.Map // of the ids under way
 	proposals sync.WaitGroup
@@ -71,6 +76,9 @@ func (n *node) draw(ctx context.Context) {
 	defer retry.Stop()
 	for ctx.Err() == nil {
 		again := d.step(ctx)
+		if rest := time.Until(d.nextLook); rest > 0 {
+			sleep.For(ctx, rest)
+		}
 		select {
 		case <-ctx.Done():
 		case <-again:
@@ -90,14 +98,16 @@ func (n *node) draw(ctx context.Context) {
 func (d *drawer) step(ctx context.Context) (again <-chan struct{}) {
 	// In this order, no job is taken for drawn that was only not yet requested.
 	newest, cosigned := d.state.Summary().Jobs, d.prover.Latest()
-	waiting := backlog.Front(d.state.AwaitingBeacon(), d.checkedAt, d.replica.Now())
+	line := d.state.AwaitingBeacon()
+	d.nextLook = time.Now().Add(time.Duration(len(line)-shortLine) * perUndrawn)
+	waiting := backlog.Front(line, d.checkedAt, d.replica.Now())
 	d.tell(d.table.Update(waiting, newest, cosigned.Size))
 	if len(waiting) == 0 {
 		return nil
 	}
-	worked, liars := d.table.Combine()
-	for _, replica := range liars {
-		d.refuseFrom(replica, faultyPart, errFalsePart)
+	worked := d.combine()
+	for worked && time.Now().Before(d.nextLook) {
+		worked = d.combine()
 	}
 	if status := d.replica.Status(); status.Open && d.awaited() == nil {
 		d.proposeDraws(ctx, waiting, status.Leader)
@@ -108,6 +118,14 @@ func (d *drawer) step(ctx context.Context) (again <-chan struct{}) {
 	now := make(chan struct{})
 	close(now)
 	return now
+}
+
+func (d *drawer) combine() (worked bool) {
+	worked, liars := d.table.Combine()
+	for _, replica := range liars {
+		d.refuseFrom(replica, faultyPart, errFalsePart)
+	}
+	return worked
 }
 
 func (d *drawer) tell(parts []drawing.Part) {
@@ -144,7 +162,7 @@ func (d *drawer) proposeDraws(ctx context.Context, waiting []*api.Job, leader in
 func (d *drawer) pacerOf(shard uint32) *backlog.Pacer {
 	if d.pacers[shard] == nil {
 		d.pacers[shard] = backlog.NewPacer(func() backlog.View {
-			own := slices.DeleteFunc(d.busyJobs(), func(job *api.Job) bool { return d.checkedAt(job) != shard })
+			own := slices.DeleteFunc(d.state.Hub().Dealing(), func(job *api.Job) bool { return d.checkedAt(job) != shard })
 			return backlog.View{Open: own, Now: d.replica.Now(), RoundTrip: d.replica.Status().RoundTrip, Lag: d.load.Lag(), Behind: d.behind(shard)}
 		})
 	}

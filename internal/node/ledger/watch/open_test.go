@@ -30,6 +30,10 @@ func TestOnlyJobsWithWorkAtHandAreBusy(t *testing.T) {
 	put(3, api.Stage_STAGE_VOTING, Lead)
 	want("at first", 0, 1, 3)
 	put(1, api.Stage_STAGE_VOTING, 2*time.Hour)
+	put(3, api.Stage_STAGE_KEYGEN, Lead)
+	if dealing := h.Dealing(); len(dealing) != 1 || dealing[0].Id != 3 {
+		t.Errorf("these jobs await dealings: %v, and not just the third", dealing)
+	}
 	put(3, api.Stage_STAGE_FAILED, Lead)
 	want("with a key, and an end", 0)
 	want("as a close comes near", time.Hour-Lead, 2)
