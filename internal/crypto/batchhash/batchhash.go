@@ -23,16 +23,20 @@ type Batch struct {
 	buffer []byte
 }
 
+// SHA-256 pads with a marker byte, zeros, and the length in bits.
+const padMarker, lengthSize = 0x80, 8
+
+func paddedSize(size int) int {
+	return (size + 1 + lengthSize + sha256.BlockSize - 1) / sha256.BlockSize * sha256.BlockSize
+}
+
 // New returns a Batch of messages of size bytes, all zero.
 func New(size int) Batch {
-	// SHA-256 pads with a marker byte, zeros, and the length in bits.
-	const lengthSize = 8
-	blocks := (size + 1 + lengthSize + sha256.BlockSize - 1) / sha256.BlockSize
-	b := Batch{size: size, stride: blocks * sha256.BlockSize}
+	b := Batch{size: size, stride: paddedSize(size)}
 	b.buffer = make([]byte, Lanes*b.stride)
 	for lane := range Lanes {
 		padded := b.buffer[lane*b.stride:][:b.stride]
-		padded[size] = 0x80
+		padded[size] = padMarker
 		binary.BigEndian.PutUint64(padded[b.stride-lengthSize:], 8*uint64(size))
 	}
 	return b

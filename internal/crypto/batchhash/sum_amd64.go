@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"unsafe"
 
 	"github.com/klauspost/cpuid/v2"
 	"golang.org/x/sys/cpu"
@@ -71,7 +72,7 @@ func (b *Batch) sumWith(k kernel, dst []Digest) {
 		case avx2:
 			sumAVX2(digests, messages, blocks, &sha256Tables)
 		case avx512:
-			sumAVX512(digests, messages, blocks, &sha256Tables)
+			sumAVX512(digests, unsafe.Pointer(messages), blocks, &sha256Tables, false)
 		}
 	}
 	copy(dst, all[:len(dst)])
@@ -85,8 +86,10 @@ func sumSHANI(digests *Digest, messages *byte, blocks int, t *tables)
 //go:noescape
 func sumAVX2(digests *Digest, messages *byte, blocks int, t *tables)
 
+// With asWords, they are [laneWords] instead.
+//
 //go:noescape
-func sumAVX512(digests *Digest, messages *byte, blocks int, t *tables)
+func sumAVX512(digests *Digest, messages unsafe.Pointer, blocks int, t *tables, asWords bool)
 
 type tables struct {
 	// From FIPS 180-4, sections 5.3.3 and 4.2.2.
@@ -94,6 +97,8 @@ type tables struct {
 	roundConstants [64]uint32
 	// Indexes that interleave the lower halves of two registers, or the upper.
 	zipLower, zipUpper [Lanes]uint32
+	// Indexes that pick every other word of two registers.
+	even, odd [Lanes]uint32
 	// Indexes that reverse the bytes of each word.
 	byteSwap [16]byte
 }
@@ -114,5 +119,7 @@ var sha256Tables = tables{
 	},
 	zipLower: [...]uint32{0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23},
 	zipUpper: [...]uint32{8, 24, 9, 25, 10, 26, 11, 27, 12, 28, 13, 29, 14, 30, 15, 31},
+	even:     [...]uint32{0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30},
+	odd:      [...]uint32{1, 3, 5, 7, 9, 11, 13, 15, 17, 19, 21, 23, 25, 27, 29, 31},
 	byteSwap: [...]byte{3, 2, 1, 0, 7, 6, 5, 4, 11, 10, 9, 8, 15, 14, 13, 12},
 }

@@ -8,15 +8,18 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 // fence moves b's messages up against an unmapped page, before them or after,
 // so that a kernel which strays that way crashes the test.
-func fence(t *testing.T, b *Batch, after bool) {
+func fence(t *testing.T, b *Batch, after bool) { b.buffer = fenced(t, b.buffer, after) }
+
+func fenced(t *testing.T, data []byte, after bool) []byte {
 	page := os.Getpagesize()
-	usable := (len(b.buffer)/page + 1) * page
+	usable := (len(data)/page + 1) * page
 	memory, err := unix.Mmap(-1, 0, page+usable+page, unix.PROT_NONE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
 		t.Fatal(err)
@@ -27,9 +30,9 @@ func fence(t *testing.T, b *Batch, after bool) {
 		t.Fatal(err)
 	}
 	if after {
-		room = room[usable-len(b.buffer):]
+		room = room[usable-len(data):]
 	}
-	b.buffer = room[:copy(room, b.buffer)]
+	return room[:copy(room, data)]
 }
 
 func checkEachKernel(t *testing.T, b *Batch, count int) {
@@ -54,6 +57,40 @@ func TestEachKernelAgreesWithTheStandardLibrary(t *testing.T) {
 					rand.Read(b.Message(lane))
 				}
 				checkEachKernel(t, &b, count)
+			}
+		}
+	}
+}
+
+func TestColumnsAgreeWithTheStandardLibrary(t *testing.T) {
+	const stride = Lanes + 3
+	for rows := 1; rows <= 70; rows++ {
+		for _, prefixSize := range []int{1, 5, 17} {
+			c := NewColumns(prefixSize, rows)
+			if c == nil {
+				return // this processor hashes columns as it does other messages
+			}
+			room := fenced(t, make([]byte, len(c.words)*wordSize*Lanes), true)
+			c.words = unsafe.Slice((*laneWords)(unsafe.Pointer(&room[0])), len(c.words))
+			for _, after := range []bool{false, true} { // and the second must find nothing left of the first
+				data := fenced(t, make([]byte, 8*((rows-1)*stride+Lanes)), after)
+				entries := unsafe.Slice((*uint64)(unsafe.Pointer(&data[0])), len(data)/8)
+				for i := range entries {
+					rand.Read(data[8*i:][:entrySize])
+				}
+				var got, want [Lanes]Digest
+				for lane := range want {
+					message := make([]byte, prefixSize)
+					rand.Read(message)
+					c.SetPrefix(lane, message[0], message[1:])
+					for row := range rows {
+						message = append(message, data[8*(row*stride+lane):][:entrySize]...)
+					}
+					want[lane] = sha256.Sum256(message)
+				}
+				if c.Sum(&got, entries, stride); got != want {
+					t.Fatalf("%d rows after %d bytes: got %x, want %x", rows, prefixSize, got, want)
+				}
 			}
 		}
 	}

@@ -74,8 +74,10 @@
 #define ADD_SAVED(z, i)  VPADDD (64*i)(DI), z, z
 #define SWAP_BYTES(z, i) VPSHUFB BYTE_SWAP, z, z
 
-// func sumAVX512(digests *[32]byte, messages *byte, blocks int, t *tables)
-TEXT ·sumAVX512(SB), NOSPLIT, $0-32
+#define LOAD_WORD(z, i) VMOVDQU32 (64*i)(SI), z
+
+// func sumAVX512(digests *[32]byte, messages unsafe.Pointer, blocks int, t *tables, asWords bool)
+TEXT ·sumAVX512(SB), NOSPLIT, $0-33
 	MOVQ            digests+0(FP), DI
 	MOVQ            messages+8(FP), SI
 	MOVQ            blocks+16(FP), CX
@@ -89,7 +91,18 @@ TEXT ·sumAVX512(SB), NOSPLIT, $0-32
 
 block:
 	EACH_OF_STATE(SAVE)
+	CMPB asWords+32(FP), $0
+	JEQ  transpose
+	LOAD_WORD(Z8, 0); LOAD_WORD(Z9, 1); LOAD_WORD(Z10, 2); LOAD_WORD(Z11, 3)
+	LOAD_WORD(Z12, 4); LOAD_WORD(Z13, 5); LOAD_WORD(Z14, 6); LOAD_WORD(Z15, 7)
+	LOAD_WORD(Z16, 8); LOAD_WORD(Z17, 9); LOAD_WORD(Z18, 10); LOAD_WORD(Z19, 11)
+	LOAD_WORD(Z20, 12); LOAD_WORD(Z21, 13); LOAD_WORD(Z22, 14); LOAD_WORD(Z23, 15)
+	ADDQ $(16*64), SI
+	JMP  rounds
+
+transpose:
 	MOVQ SI, AX
+	ADDQ $64, SI
 	LOAD_BLOCK(Z8); LOAD_BLOCK(Z9); LOAD_BLOCK(Z10); LOAD_BLOCK(Z11)
 	LOAD_BLOCK(Z12); LOAD_BLOCK(Z13); LOAD_BLOCK(Z14); LOAD_BLOCK(Z15)
 	LOAD_BLOCK(Z16); LOAD_BLOCK(Z17); LOAD_BLOCK(Z18); LOAD_BLOCK(Z19)
@@ -104,6 +117,7 @@ block:
 	ZIP(Z8, Z9); ZIP(Z10, Z11); ZIP(Z12, Z13); ZIP(Z14, Z15)
 	ZIP(Z16, Z17); ZIP(Z18, Z19); ZIP(Z20, Z21); ZIP(Z22, Z23)
 
+rounds:
 	LEAQ tables_roundConstants(BX), R8
 	MOVL $4, R9
 
@@ -148,7 +162,6 @@ sixteenRounds:
 
 blockDone:
 	EACH_OF_STATE(ADD_SAVED)
-	ADDQ $64, SI
 	DECQ CX
 	JNZ  block
 
@@ -158,5 +171,57 @@ blockDone:
 	ZIP(Z0, Z1); ZIP(Z2, Z3); ZIP(Z4, Z5); ZIP(Z6, Z7)
 	EACH_OF_STATE(SWAP_BYTES)
 	EACH_OF_STATE(SAVE)
+	VZEROUPPER
+	RET
+
+#define EVEN ZIP_LOWER
+#define ODD  ZIP_UPPER
+
+// LOAD_ROW parts sixteen elements at SI into their low four bytes and their high three, and moves SI to the next row.
+#define LOAD_ROW(low, high) \
+	VMOVDQU32 (SI), low      \
+	VMOVDQU32 64(SI), T0     \
+	VMOVDQA32 low, high      \
+	VPERMT2D  T0, EVEN, low  \
+	VPERMT2D  T0, ODD, high  \
+	ADDQ      DX, SI
+
+// PUT_WORD stores, as word i, the bytes of x from one on and then the first of y.
+#define PUT_WORD(i, x, skipped, y, kept) \
+	VPSRLD    $(8*skipped), x, T0 \
+	VPSLLD    $(8*kept), y, T1    \
+	VPORD     T1, T0, T0          \
+	VPSHUFB   BYTE_SWAP, T0, T0   \
+	VMOVDQU32 T0, (64*i)(DI)
+
+// func putRowsAVX512(words *laneWords, rows *uint64, stride, fours int, t *tables)
+TEXT ·putRowsAVX512(SB), NOSPLIT, $0-40
+	MOVQ            words+0(FP), DI
+	MOVQ            rows+8(FP), SI
+	MOVQ            stride+16(FP), DX
+	MOVQ            fours+24(FP), CX
+	MOVQ            t+32(FP), BX
+	SHLQ            $3, DX
+	VMOVDQU32       tables_even(BX), EVEN
+	VMOVDQU32       tables_odd(BX), ODD
+	VBROADCASTI32X4 tables_byteSwap(BX), BYTE_SWAP
+	VMOVDQU32       (DI), Z8 // the byte that is left over
+
+four:
+	LOAD_ROW(Z0, Z1); LOAD_ROW(Z2, Z3); LOAD_ROW(Z4, Z5); LOAD_ROW(Z6, Z7)
+	PUT_WORD(0, Z8, 0, Z0, 1)
+	PUT_WORD(1, Z0, 3, Z1, 1)
+	VPSHUFB   BYTE_SWAP, Z2, T0
+	VMOVDQU32 T0, (64*2)(DI)
+	PUT_WORD(3, Z3, 0, Z4, 3)
+	PUT_WORD(4, Z4, 1, Z5, 3)
+	PUT_WORD(5, Z5, 1, Z6, 2)
+	PUT_WORD(6, Z6, 2, Z7, 2)
+	VPSRLD $16, Z7, Z8
+	ADDQ   $(64*7), DI
+	DECQ   CX
+	JNZ    four
+
+	VMOVDQU32 Z8, (DI)
 	VZEROUPPER
 	RET

@@ -28,9 +28,11 @@ func InvNTT(v []Element) { Block(len(v), len(v), 0).Interpolate(v, v) }
 // X^n + 1 as node 1. Node k is then X^m - constant(k), whatever n is, and
 // the butterflies that split it multiply by constant(2k).
 func constant(node int) Element {
-	depth := bits.Len(uint(node)) - 1
-	reversed := bits.Reverse64(uint64(node-1<<depth)) >> (64 - depth)
-	return Pow(generator, (2*reversed+1)*((Q-1)>>(depth+1)))
+	x := Element(1)
+	for rest := uint(node); rest != 0; rest &= rest - 1 {
+		x = Mul(x, bitConstants[bits.TrailingZeros(rest)])
+	}
+	return x
 }
 
 // A Domain is a run of consecutive points of an NTT: the roots of
@@ -94,20 +96,14 @@ func (d *Domain) twiddles(power uint64) []Element {
 // bitConstants has constant(2^b) at index b. Any node's constant is the product of those of its bits.
 var bitConstants = func() (table []Element) {
 	for node := 1; node <= maxNTT; node *= 2 {
-		table = append(table, constant(node))
+		table = append(table, Pow(generator, (Q-1)/uint64(2*node)))
 	}
 	return table
 }()
 
 // Point returns point j of the NTT of size total. Its time depends on j. A few
 // products take less than a table does in a process whose cache is cold.
-func Point(total, j int) Element {
-	x := Element(1)
-	for node := uint(total + j); node != 0; node &= node - 1 {
-		x = Mul(x, bitConstants[bits.TrailingZeros(node)])
-	}
-	return x
-}
+func Point(total, j int) Element { return constant(total + j) }
 
 // Evaluate sets dst to the values on the domain of the polynomial with the
 // given coefficients, of which there must be at least len(dst). The two may

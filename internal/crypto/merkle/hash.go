@@ -22,19 +22,28 @@ const (
 
 // A LeafHasher hashes columns of one height. It keeps the last of them until it is wiped.
 type LeafHasher struct {
-	batch    batchhash.Batch
+	batch batchhash.Batch
+	// columns, unless it is nil, is quicker for a whole batch.
+	columns  *batchhash.Columns
 	saltSize int
 }
 
 // NewLeafHasher is for leaves SHA-256(0 ‖ salt ‖ column). saltSize may be 0.
 func NewLeafHasher(rows, saltSize int) LeafHasher {
-	return LeafHasher{batchhash.New(1 + saltSize + field.ByteLen*rows), saltSize}
+	return LeafHasher{batchhash.New(1 + saltSize + field.ByteLen*rows), batchhash.NewColumns(1+saltSize, rows), saltSize}
 }
 
 // HashColumns sets leaves[j] to the leaf for salt j and column j of m.
 func (h *LeafHasher) HashColumns(leaves []Hash, salts []byte, m field.Matrix) {
 	j := 0
-	for leaves := range slices.Chunk(leaves, batchhash.Lanes) {
+	for ; h.columns != nil && j+batchhash.Lanes <= len(leaves); j += batchhash.Lanes {
+		for lane := range batchhash.Lanes {
+			h.columns.SetPrefix(lane, leafTag, salts[(j+lane)*h.saltSize:])
+		}
+		entries, stride := m.ColRange(j, j+batchhash.Lanes).Layout()
+		h.columns.Sum((*[batchhash.Lanes]Hash)(leaves[j:]), entries, stride)
+	}
+	for leaves := range slices.Chunk(leaves[j:], batchhash.Lanes) {
 		for lane := range leaves {
 			message := h.batch.Message(lane)
 			message[0] = leafTag
@@ -47,7 +56,11 @@ func (h *LeafHasher) HashColumns(leaves []Hash, salts []byte, m field.Matrix) {
 }
 
 // Wipe erases the columns. The hasher cannot be used afterward.
-func (h *LeafHasher) Wipe() { h.batch.Wipe() }
+func (h *LeafHasher) Wipe() {
+	if h.batch.Wipe(); h.columns != nil {
+		h.columns.Wipe()
+	}
+}
 
 // A nodeHasher hashes levels of a tree.
 type nodeHasher struct{ batch batchhash.Batch }

@@ -63,7 +63,12 @@ func shownValues(t *testing.T, s shape) func(row []field.Element) []field.Elemen
 	tr := newDialogue(s, Statement{Chain: transcript.New(t.Name())}, scratch)
 	tr.drawZeta()
 	tr.drawColumns()
-	points := []field.Matrix{tr.zetaPowers(s.polyLen()), tr.columnPowers()}
+	points := []field.Matrix{tr.zetaPowers(s.polyLen()), tr.scratch.Matrix(s.queries, s.polyLen())}
+	for from, powers := range tr.columnPowers() {
+		for i := range powers.Rows {
+			copy(points[1].Row(from+i), powers.Row(i))
+		}
+	}
 	return func(row []field.Element) (shown []field.Element) {
 		for _, powers := range points {
 			for i := range powers.Rows {
