@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quorumglass/quorumglass/internal/sys/hugepages"
 	"github.com/quorumglass/quorumglass/internal/sys/timerslack"
 )
 
@@ -17,6 +18,9 @@ const (
 	// ballastSize is memory that the collector counts and nothing touches. An operator's live heap is only
 	// a few megabytes, so without it every dealing or share would start several collections.
 	ballastSize = 12 << 20
+
+	// hugeHeap is about as far as the heap grows in a rush. It begins above the ballast, and so above what a resting process keeps.
+	hugeHeap = 96 << 20
 
 	// restAfter is how long without work before processors and memory are given
 	// back. Taking memory again costs page faults, so it is not done in a hurry.
@@ -64,6 +68,7 @@ func NewGovernor(ownsProcess bool, notNow func() bool) *Governor {
 	}
 	timerslack.Allow(timerSlack)
 	ballast()
+	hugepages.ForHeap(hugeHeap)
 	return newGovernor(settings{runtime.GOMAXPROCS, freeMemory}, notNow)
 }
 
