@@ -162,7 +162,8 @@ func (d *drawer) proposeDraws(ctx context.Context, waiting []*api.Job, leader in
 func (d *drawer) pacerOf(shard uint32) *backlog.Pacer {
 	if d.pacers[shard] == nil {
 		d.pacers[shard] = backlog.NewPacer(func() backlog.View {
-			own := slices.DeleteFunc(d.state.Hub().Dealing(), func(job *api.Job) bool { return d.checkedAt(job) != shard })
+			atBoxes := d.workIsAtBoxes()
+			own := d.state.Hub().Dealing(func(other uint32) bool { return other == shard || !atBoxes })
 			return backlog.View{Open: own, Now: d.replica.Now(), RoundTrip: d.replica.Status().RoundTrip, Lag: d.load.Lag(), Behind: d.behind(shard)}
 		})
 	}

@@ -16,8 +16,8 @@ type openJobs struct {
 	// busy has those that are not voting, or close by horizonMs.
 	busy      map[uint64]*api.Job
 	horizonMs int64
-	// dealing has those that await their dealings.
-	dealing map[uint64]*api.Job
+	// dealing has those that await their dealings, by shard.
+	dealing index[uint32, *api.Job]
 	// unsummed has the time of the seal of each job that awaits its total.
 	unsummed map[uint64]int64
 
@@ -30,7 +30,7 @@ type openJobs struct {
 
 func newOpenJobs() openJobs {
 	return openJobs{
-		byID: map[uint64]Update{}, busy: map[uint64]*api.Job{}, dealing: map[uint64]*api.Job{}, unsummed: map[uint64]int64{},
+		byID: map[uint64]Update{}, busy: map[uint64]*api.Job{}, dealing: index[uint32, *api.Job]{}, unsummed: map[uint64]int64{},
 		byMember: index[string, uint64]{}, byGateway: index[string, uint64]{}, moved: index[string, uint64]{},
 		byRoll: index[uint64, uint64]{},
 	}
@@ -41,8 +41,8 @@ func (o *openJobs) put(update Update) {
 	job, before := update.Job, o.byID[update.Job.Id].Job
 	o.byID[job.Id] = update
 	delete(o.busy, job.Id)
-	if delete(o.dealing, job.Id); job.Stage == api.Stage_STAGE_KEYGEN {
-		o.dealing[job.Id] = job
+	if o.dealing.remove(job.Requested.GetShard(), before); job.Stage == api.Stage_STAGE_KEYGEN {
+		o.dealing.add(job.Requested.GetShard(), job)
 	}
 	if delete(o.unsummed, job.Id); job.Sealed != nil && job.Stage == api.Stage_STAGE_VOTING {
 		o.unsummed[job.Id] = job.Sealed.TimeMs

@@ -31,7 +31,7 @@ func TestOnlyJobsWithWorkAtHandAreBusy(t *testing.T) {
 	want("at first", 0, 1, 3)
 	put(1, api.Stage_STAGE_VOTING, 2*time.Hour)
 	put(3, api.Stage_STAGE_KEYGEN, Lead)
-	if dealing := h.Dealing(); len(dealing) != 1 || dealing[0].Id != 3 {
+	if dealing := h.Dealing(func(shard uint32) bool { return shard == 0 }); len(dealing) != 1 || dealing[0].Id != 3 {
 		t.Errorf("these jobs await dealings: %v, and not just the third", dealing)
 	}
 	put(3, api.Stage_STAGE_FAILED, Lead)
