@@ -5,7 +5,6 @@ package transport
 // TCP_USER_TIMEOUT would also end one whose server is only paused, or whose link has a long queue.
 
 import (
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,7 +21,7 @@ const (
 
 // A watchedConn closes itself once its path loses all that is sent. An idle one has no timer.
 type watchedConn struct {
-	*net.TCPConn
+	quietConn
 	watching atomic.Bool
 	writing  atomic.Int32
 	written  atomic.Uint64
@@ -36,7 +35,7 @@ func (c *watchedConn) Write(p []byte) (int, error) {
 	defer c.writing.Add(-1)
 	c.written.Add(uint64(len(p)))
 	c.watch()
-	return c.TCPConn.Write(p)
+	return c.quietConn.Write(p)
 }
 
 func (c *watchedConn) watch() {

@@ -77,10 +77,11 @@ type gatherable struct{ net.Listener }
 
 func (l gatherable) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
-	if _, isTCP := conn.(*net.TCPConn); !isTCP {
+	tcp, isTCP := conn.(*net.TCPConn)
+	if !isTCP {
 		return conn, err
 	}
-	c := &gatheringConn{Conn: conn}
+	c := &gatheringConn{Conn: quietConn{tcp}}
 	c.direct.Store(true)
 	return c, nil
 }

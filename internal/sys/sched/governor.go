@@ -2,6 +2,7 @@ package sched
 
 import (
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"sync"
@@ -88,10 +89,17 @@ func freeMemory() {
 	debug.FreeOSMemory()
 }
 
+// wakeMonitor has a long task preempted, and so keeps it from holding up the process's messages. The runtime's
+// thread for that sleeps through our sockets' system calls, but no others. This one fails at once.
+func wakeMonitor() { os.Stat("") }
+
 // Demand reports how many tasks could be running now.
 func (g *Governor) Demand(tasks int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.tasks == 0 && tasks > 0 {
+		wakeMonitor()
+	}
 	g.tasks = tasks
 	if wanted := min(tasks, Slots()); wanted > g.processors {
 		// Each change stops the world, so take few steps.
