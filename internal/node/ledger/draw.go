@@ -45,8 +45,8 @@ func (n *node) hearParts(from int, data []byte) {
 	}
 }
 
-// A drawer drives package drawing's table. It makes beacons a few at a time, oldest
-// first, so a rush of requests leaves half of the processors free, and its first jobs start at once.
+// A drawer drives package drawing's table. It makes beacons a few at a time, by
+// deadline, so a rush of requests leaves half of the processors free, and its first jobs start at once.
 type drawer struct {
 	*node
 	table *drawing.Table

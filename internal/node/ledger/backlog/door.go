@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
+	"github.com/quorumglass/quorumglass/internal/sys/sched"
 )
 
 const (
@@ -19,19 +19,19 @@ const (
 // refuse them. A network that draws fast then refuses nobody. It is safe for concurrent use.
 type Door struct {
 	room func() int
-	turn *semaphore.Weighted
+	turn *sched.Scheduler
 
 	mu     sync.Mutex
 	inside int
 }
 
 // NewDoor returns a door that asks room how many more requests the rules would take.
-func NewDoor(room func() int) *Door { return &Door{room: room, turn: semaphore.NewWeighted(1)} }
+func NewDoor(room func() int) *Door { return &Door{room: room, turn: newTurn()} }
 
 // Enter returns when there is room, or there is no hope of it. Call leave once the request has been applied or has failed.
 func (d *Door) Enter(ctx context.Context) (leave func()) {
 	enter := sync.OnceFunc(func() { d.count(+1) })
-	await(ctx, d.turn, DoorPatience, func() bool {
+	await(ctx, d.turn, time.Time{}, DoorPatience, func() bool {
 		inside, room := d.count(0), d.room() // in this order, so that one that is applied meanwhile is not missed
 		return room <= 0 || room-inside > doorSlack
 	}, enter)

@@ -44,8 +44,9 @@ func TestTheFrontHasEachShardsFirstAndTheOverdue(t *testing.T) {
 	now := time.Now()
 	patient, overdue, other := requested(now, time.Hour), requested(now.Add(-time.Minute), 70*time.Second), requested(now, time.Hour)
 	other.Requested.Shard = 1
-	front := Front(append(slices.Repeat([]*api.Job{patient}, 1000), overdue, other), func(job *api.Job) uint32 { return job.Requested.Shard }, now)
-	if len(front) != frontLength+2 || front[frontLength] != overdue || front[frontLength+1] != other {
+	hurried, overdueLater := requested(now, time.Minute), requested(now.Add(-9*time.Hour), 11*time.Hour)
+	front := Front(append(slices.Repeat([]*api.Job{patient}, 1000), overdue, other, overdueLater, hurried), func(job *api.Job) uint32 { return job.Requested.Shard }, now)
+	if want := slices.Concat([]*api.Job{overdue, hurried}, slices.Repeat([]*api.Job{patient}, frontLength-2), []*api.Job{other, overdueLater}); !slices.Equal(front, want) {
 		t.Errorf("the front has %d jobs", len(front))
 	}
 }

@@ -1,6 +1,7 @@
 package backlog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,9 +11,10 @@ import (
 // frontLength is several times what the widest window draws at once.
 const frontLength = 256
 
-// Front cuts the jobs that await their draws, oldest first, to those whose beacons are worth making now: the first
-// of each shard, and any that cannot wait their turn. So a long line costs little more than a short one.
+// Front puts the jobs that await their draws in order of deadline, and cuts them to those whose beacons are worth making
+// now: the first of each shard, and any that cannot wait their turn. So a long line costs little more than a short one.
 func Front(waiting []*api.Job, shardOf func(*api.Job) uint32, now time.Time) []*api.Job {
+	slices.SortStableFunc(waiting, func(a, b *api.Job) int { return cmp.Compare(a.DeadlineMs, b.DeadlineMs) })
 	ahead := map[uint32]int{}
 	return slices.DeleteFunc(waiting, func(job *api.Job) bool {
 		shard := shardOf(job)

@@ -6,9 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/sys/sched"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
@@ -24,8 +23,8 @@ const (
 // near. It is safe for concurrent use.
 type Pacer struct {
 	look func() View
-	// Jobs wait in one queue until they are overdue, and then in another, which goes first.
-	turn, overdueTurn *semaphore.Weighted
+	// Jobs wait in one queue until they are overdue, and then in another, which goes first. Each is in order of deadline.
+	turn, overdueTurn *sched.Scheduler
 	overdue           atomic.Int64
 	drawing           atomic.Int64 // the slices of the jobs that are let through and not yet drawn
 
@@ -46,7 +45,7 @@ type View struct {
 
 // NewPacer returns a pacer that calls look whenever a job is waiting.
 func NewPacer(look func() View) *Pacer {
-	return &Pacer{look: look, turn: semaphore.NewWeighted(1), overdueTurn: semaphore.NewWeighted(1)}
+	return &Pacer{look: look, turn: newTurn(), overdueTurn: newTurn()}
 }
 
 // Wait returns when there is room for an undrawn job, or it can wait no longer,
@@ -56,34 +55,35 @@ func NewPacer(look func() View) *Pacer {
 // for: it would make no key at all, and lose the polls that have one. There an overdue
 // job waits on, until its deadline if need be. It then fails undrawn, and blames nobody.
 func (p *Pacer) Wait(ctx context.Context, job *api.Job, now time.Time) (done func()) {
-	slices := slicesOf(job)
+	slices, deadline := slicesOf(job), time.UnixMilli(job.DeadlineMs)
 	takeRoom := sync.OnceFunc(func() { p.drawing.Add(slices) })
-	admitted := await(ctx, p.turn, latestDraw(job).Sub(now), func() bool { return p.overdue.Load() == 0 && p.hasRoom() }, takeRoom)
+	admitted := await(ctx, p.turn, deadline, latestDraw(job).Sub(now), func() bool { return p.overdue.Load() == 0 && p.hasRoom() }, takeRoom)
 	if !admitted && drawSpan(job) > shortSpan {
 		p.overdue.Add(1)
-		await(ctx, p.overdueTurn, time.UnixMilli(job.DeadlineMs).Sub(p.look().Now), func() bool { return p.hasRoom() || !p.strained() }, takeRoom)
+		await(ctx, p.overdueTurn, deadline, deadline.Sub(p.look().Now), func() bool { return p.hasRoom() || !p.strained() }, takeRoom)
 		p.overdue.Add(-1)
 	}
 	takeRoom()
 	return func() { p.drawing.Add(-slices) }
 }
 
+func newTurn() *sched.Scheduler { return sched.New(1, func(int) {}) }
+
 // await reports whether the caller got its turn, and then saw ready hold, within the limit.
 // If so it calls take before the next has its turn, or any number could see the same room.
-func await(ctx context.Context, turn *semaphore.Weighted, limit time.Duration, ready func() bool, take func()) bool {
+func await(ctx context.Context, turn *sched.Scheduler, deadline time.Time, limit time.Duration, ready func() bool, take func()) bool {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	if turn.Acquire(ctx, 1) != nil {
-		return false
-	}
-	defer turn.Release(1)
-	for !ready() {
-		if sleep.For(ctx, Freshness) != nil {
-			return false
+	err := turn.DoBy(ctx, sched.Urgent, deadline, func() error {
+		for !ready() {
+			if err := sleep.For(ctx, Freshness); err != nil {
+				return err
+			}
 		}
-	}
-	take()
-	return true
+		take()
+		return nil
+	})
+	return err == nil
 }
 
 func drawSpan(job *api.Job) time.Duration {

@@ -3,11 +3,10 @@ package backlog
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/quorumglass/quorumglass/api"
 )
@@ -188,9 +187,38 @@ func TestAPacedRushIsNotTakenForAStalledOne(t *testing.T) {
 }
 
 func TestRoomIsTakenBeforeTheTurnPasses(t *testing.T) {
-	turn, held := semaphore.NewWeighted(1), false
-	await(t.Context(), turn, time.Minute, func() bool { return true }, func() { held = !turn.TryAcquire(1) })
-	if !held {
-		t.Error("the next draw could have seen the same room")
-	}
+	synctest.Test(t, func(t *testing.T) {
+		turn, held, always := newTurn(), false, func() bool { return true }
+		await(t.Context(), turn, time.Time{}, time.Minute, always, func() { held = !await(t.Context(), turn, time.Time{}, time.Second, always, func() {}) })
+		if !held {
+			t.Error("the next draw could have seen the same room")
+		}
+	})
+}
+
+// A meeting's motion comes behind 200 polls that close in an hour, on a machine that makes two keys a second.
+func TestAJobThatClosesSoonIsDrawnBeforeThoseThatCanWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const keyTakes = 500 * time.Millisecond
+		var drawn atomic.Int64
+		began := time.Now()
+		pacer := NewPacer(func() View {
+			keyed := min(int64(time.Since(began)/keyTakes), drawn.Load())
+			return View{Open: slices.Repeat([]*api.Job{dealing(time.Now(), 0)}, int(drawn.Load()-keyed)), Now: time.Now(), Lag: maxLag}
+		})
+		var patient sync.WaitGroup
+		defer patient.Wait()
+		for range 200 {
+			patient.Go(func() {
+				defer pacer.Wait(t.Context(), requested(began, time.Hour), began)()
+				drawn.Add(1)
+			})
+		}
+		time.Sleep(20 * time.Second)
+		asked := time.Now()
+		pacer.Wait(t.Context(), requested(asked, time.Minute), asked)()
+		if waited := time.Since(asked); waited > 3*keyTakes || drawn.Load() > 100 {
+			t.Errorf("it waited for %v, by when %d others were drawn", waited, drawn.Load())
+		}
+	})
 }

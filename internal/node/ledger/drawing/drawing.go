@@ -84,7 +84,7 @@ func (r *row) add(from int, part []byte) {
 	}
 }
 
-// Update takes the jobs that await their beacons, oldest first, the number of the
+// Update takes the jobs that await their beacons, in order, the number of the
 // newest job of all, and how many of the log's leaves are cosigned. It returns the
 // parts that this replica may now give for the first time.
 func (t *Table) Update(waiting []*api.Job, newest, cosigned uint64) (fresh []Part) {
@@ -130,7 +130,7 @@ func (t *Table) Receive(from int, parts []Part) {
 	}
 }
 
-// Combine works on the oldest few jobs that have new parts and no beacon, which takes
+// Combine works on the first few jobs that have new parts and no beacon, which takes
 // milliseconds. It reports whether that came to anything, and whose parts it found false.
 func (t *Table) Combine() (worked bool, liars []int) {
 	untried := slices.DeleteFunc(slices.Clone(t.waiting), func(job *api.Job) bool {
