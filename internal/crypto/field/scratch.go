@@ -11,9 +11,6 @@ import (
 type Scratch struct {
 	pool   *Pool
 	blocks []block
-	// loans are from arena, which is nil unless the process has one and this is no kept Scratch.
-	arena *arena
-	loans []loan
 }
 
 // A block is memory that vectors are cut from. Its length is what has been handed out.
@@ -41,15 +38,12 @@ const maxKept = 4
 
 // Get returns a Scratch, which the caller must Release.
 func (p *Pool) Get() *Scratch {
-	s, isKept := p.pop()
+	s := p.pop()
 	if s == nil {
 		s, _ = p.free.Get().(*Scratch)
 	}
 	if s == nil {
 		s = &Scratch{pool: p}
-	}
-	if s.arena = nil; !isKept {
-		s.arena = processArena.Load()
 	}
 	return s
 }
@@ -73,13 +67,13 @@ func (p *Pool) Keep() (done func(), first bool) {
 	}, p.keepers == 1
 }
 
-func (p *Pool) pop() (s *Scratch, isKept bool) {
+func (p *Pool) pop() (s *Scratch) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if last := len(p.kept) - 1; last >= 0 {
 		s, p.kept[last], p.kept = p.kept[last], nil, p.kept[:last]
 	}
-	return s, p.keepers > 0
+	return s
 }
 
 func (p *Pool) put(s *Scratch) {
@@ -103,12 +97,6 @@ func roundUp(n int) int { return (n + cacheLine - 1) &^ (cacheLine - 1) }
 // Vector returns n zeros.
 func (s *Scratch) Vector(n int) []Element {
 	size := roundUp(n)
-	if s.arena != nil && size > minBlock {
-		if l, lent := s.arena.lend(size); lent {
-			s.loans = append(s.loans, l)
-			return s.arena.memory[l.from : l.from+n : l.from+n]
-		}
-	}
 	i := slices.IndexFunc(s.blocks, func(b block) bool { return cap(b)-len(b) >= size })
 	if i < 0 {
 		i, s.blocks = len(s.blocks), append(s.blocks, make(block, 0, max(size, minBlock)))
@@ -131,9 +119,5 @@ func (s *Scratch) Release() {
 		clear(b)
 		s.blocks[i] = b[:0]
 	}
-	for _, l := range slices.Backward(s.loans) {
-		s.arena.takeBack(l)
-	}
-	s.loans = s.loans[:0]
 	s.pool.put(s)
 }
