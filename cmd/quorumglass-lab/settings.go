@@ -35,7 +35,6 @@ func (s *settings) addFounding(cmd *cobra.Command) {
 	s.addBinary(cmd)
 	cmd.Flags().Uint64Var(&s.seed, "seed", 0, "use this seed in place of the workload's")
 	cmd.Flags().Float64Var(&s.bestRate, "best-rate", 0, "size the workload's loads by so many `receipts` a second, as its ramp gave on these cores")
-	cmd.Flags().StringSliceVar(&s.FoundFlags, "found-flags", nil, "further `flags` for founding, such as --capacity=40000,--doubling-polls=500; the lab's own relax prices and admission")
 	cmd.Flags().DurationVar(&s.Retention, "retention", 0, "how long the network keeps ballots and proofs, if not its default")
 }
 

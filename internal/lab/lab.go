@@ -32,8 +32,6 @@ type Options struct {
 	KeepLogs string
 	// Retention, if set, replaces the network's default.
 	Retention time.Duration
-	// FoundFlags are further flags for founding the network. They outrank the lab's own.
-	FoundFlags []string
 	// Flags, if set, returns further flags for a node.
 	Flags func(*devnet.Node) []string
 	// RealLatency leaves the workload's round trip to the real network.

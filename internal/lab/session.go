@@ -79,8 +79,7 @@ func (s *session) open(dir string, address func(*devnet.Node) (string, error)) (
 		Binary: s.Binary, Dir: dir, Retention: s.Retention, Address: address, Flags: s.flags,
 		Profile: w.Profile, Ledgers: w.Network.Ledgers, Gateways: w.Network.Gateways, Stakes: s.plan.Stakes(),
 		Shards: w.Network.Shards, Niceness: s.nodeNiceness, HTTPS: w.Devices != nil,
-		Cores: s.nodeCores, GatewayCores: s.gatewayCores, Priced: true,
-		FoundFlags: slices.Concat(s.priceFlags(), []string{"--signers", strconv.Itoa(w.Network.Quorum())}, s.FoundFlags),
+		Cores: s.nodeCores, GatewayCores: s.gatewayCores, Priced: true, FoundFlags: append(s.priceFlags(), "--signers", strconv.Itoa(w.Network.Quorum())),
 	})
 	if err != nil {
 		return err
