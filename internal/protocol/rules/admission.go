@@ -41,7 +41,7 @@ func (s *State) checkWidePolls(g *genesis.Genesis, next genesis.Settings) error 
 	if g.AllowsWide(next) {
 		return nil
 	}
-	for _, j := range s.agenda {
+	for _, j := range s.agenda.all() {
 		if j.params.Version == bfv.V3 && j.params.Decrypted > bfv.NarrowSlots {
 			return api.Refuse(api.Reason_REASON_TOO_EARLY, "job %d is open, and needs allow-wide-polls", j.record.Id)
 		}

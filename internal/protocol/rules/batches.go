@@ -42,7 +42,7 @@ func (s *State) checkBatches(spec *api.JobSpec, now int64) error {
 	}
 	changes := batchesOf(spec, now, len(records.Gateways(s.settings.Gateways, spec)))
 	from, until := changes[0].at, changes[len(changes)-1].at
-	for _, j := range s.agenda {
+	for _, j := range s.agenda.all() {
 		if requested := j.record.Requested; j.record.Stage <= api.Stage_STAGE_VOTING {
 			changes = append(changes, batchesOf(requested.Spec, requested.TimeMs, len(requested.Gateways))...)
 		}

@@ -10,8 +10,8 @@ import (
 // fireDeadlines ends the stages whose time has come, earliest first. A deadline
 // is the first instant at which a message is too late.
 func (s *State) fireDeadlines() {
-	for len(s.agenda) > 0 && s.agenda[0].record.DeadlineMs <= s.step.now {
-		switch j := s.agenda[0]; j.record.Stage {
+	for j := s.agenda.first(); j != nil && j.record.DeadlineMs <= s.step.now; j = s.agenda.first() {
+		switch j.record.Stage {
 		case api.Stage_STAGE_DRAWING:
 			s.timeOut(j, api.Failure_FAILURE_RANDOMNESS_TIMEOUT, nil)
 		case api.Stage_STAGE_KEYGEN:
@@ -75,7 +75,7 @@ func (s *State) chargeOutage(ms int64) {
 		return
 	}
 	s.runs.allowFor(ms, s.step.now)
-	for _, j := range s.agenda {
+	for _, j := range s.agenda.all() {
 		from, until := j.window()
 		overlap := min(until, s.step.now) - max(from, s.step.now-ms)
 		if overlap <= 0 {
@@ -101,7 +101,7 @@ func (s *State) lostToTheSeal(j *openJob) int64 {
 // chargeSpell books as an outage a time in which the log went on, but callers could not get through.
 // That is reported again and again as it grows, so it does not add to what a window has lost.
 func (s *State) chargeSpell(began, ended int64) {
-	for _, j := range s.agenda {
+	for _, j := range s.agenda.all() {
 		from, until := j.window()
 		from, until = max(from, began), min(until, ended)
 		lost := until - from

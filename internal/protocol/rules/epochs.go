@@ -42,7 +42,7 @@ func (s *State) freeIfUnused(identity []byte, epoch uint64) {
 		return
 	}
 	var anchors []*api.Freed_Anchored
-	for _, j := range s.agenda {
+	for _, j := range s.agenda.all() {
 		member := j.record.MemberNumber(identity)
 		switch {
 		case member == 0 || j.record.Drawn.Committee[member-1].Key.Epoch != epoch || j.record.HasLost(member):

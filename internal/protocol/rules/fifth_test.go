@@ -161,7 +161,7 @@ func TestAPaddedCommandIsATickFromEdition5(t *testing.T) {
 	}
 }
 
-func TestOneEntrySealsAtMostTwoThousandPolls(t *testing.T) {
+func TestARushIsLookedAtAfterAPauseAndSealedTwoThousandAtATime(t *testing.T) {
 	g := boxedGenesis()
 	g.Edition, g.Accounts[0].Balance = rules.FifthEdition, 1<<40
 	w := boxedWorld(t, g)
@@ -185,8 +185,11 @@ func TestOneEntrySealsAtMostTwoThousandPolls(t *testing.T) {
 		apply(w.beat("a", 1))
 		apply(w.beat("b", 1))
 	}
-	if got := []int{apply(w.beat("a", 1)), apply(w.beat("b", 1)), apply(nil)}; !slices.Equal(got, []int{0, 2000, 1}) {
-		t.Errorf("the entries sealed %v", got)
+	got := []int{apply(w.beat("a", 1)), apply(w.beat("b", 1))}
+	pause := state.NextDeadline().Sub(w.now)
+	w.now = w.now.Add(pause)
+	if got = append(got, apply(nil), apply(nil)); !slices.Equal(got, []int{0, 0, 2000, 1}) || pause != 40*time.Millisecond {
+		t.Errorf("the entries sealed %v, with a pause of %v", got, pause)
 	}
 }
 

@@ -8,15 +8,16 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 )
 
-// NextDeadline returns the time of the earliest deadline, or zero if no job is open. Seals that are left over are due at once.
+// NextDeadline returns the time of the earliest deadline, or zero if no job is open. Seals that are left over are due as soon as they may be.
 func (s *State) NextDeadline() time.Time {
-	if len(s.agenda) == 0 {
+	first := s.agenda.first()
+	if first == nil {
 		return time.Time{}
 	}
 	if s.sealsLeft {
-		return time.UnixMilli(s.step.now + 1)
+		return time.UnixMilli(min(first.record.DeadlineMs, max(s.step.now+1, s.past.GetSealsDueMs())))
 	}
-	return time.UnixMilli(s.agenda[0].record.DeadlineMs)
+	return time.UnixMilli(first.record.DeadlineMs)
 }
 
 // Job returns an open job, or nil.

@@ -47,6 +47,7 @@ func Restore(g *genesis.Genesis, saved Saved) (*State, error) {
 		operators: make(map[key]*api.Operator),
 		answers:   newAnswers(),
 		open:      make(map[uint64]*openJob),
+		agenda:    newAgenda(),
 		drawing:   make(map[uint64]*openJob),
 		closing:   make(map[uint64]*openJob),
 		losing:    make(map[uint64]*openJob),

@@ -26,7 +26,7 @@ const (
 // editPast gives the state a new record, whose lists may be replaced until the entry ends.
 func (s *State) editPast() *rulespb.Past {
 	old := s.past
-	s.past = &rulespb.Past{Unserved: old.GetUnserved(), Jams: old.GetJams(), Shards: old.GetShards(), Listings: old.GetListings()}
+	s.past = &rulespb.Past{Unserved: old.GetUnserved(), Jams: old.GetJams(), Shards: old.GetShards(), Listings: old.GetListings(), SealsDueMs: old.GetSealsDueMs()}
 	s.changed.past = s.past
 	return s.past
 }
@@ -46,7 +46,7 @@ func (s *State) noteJam(from, until int64) {
 // adding returns a set with one more span, and without those that no open job or remembered run can need.
 func (s *State) adding(set spans.Set, from, until int64) spans.Set {
 	needed := s.step.now - intake.V.Milliseconds()
-	for _, j := range s.agenda {
+	for _, j := range s.agenda.all() {
 		needed = min(needed, j.record.Requested.TimeMs)
 	}
 	for _, record := range s.runs.byGateway {

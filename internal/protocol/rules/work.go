@@ -146,7 +146,7 @@ func (s *State) noteWorked(work *api.Work) {
 // firstCallIn returns since when any job of a shard has awaited its members, or else the present.
 func (s *State) firstCallIn(shard uint32) int64 {
 	first := s.step.now
-	for _, j := range s.agenda {
+	for _, j := range s.agenda.all() {
 		if called, awaits := j.calledMs(); awaits && j.record.Requested.Shard == shard {
 			first = min(first, called)
 		}

@@ -620,8 +620,10 @@ type Past struct {
 	// What Swamped has booked.
 	Jams []*Span `protobuf:"bytes,2,rep,name=jams,proto3" json:"jams,omitempty"`
 	// By index. Those at the end that have never been out are left off.
-	Shards        []*Past_Shard   `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
-	Listings      []*Past_Listing `protobuf:"bytes,4,rep,name=listings,proto3" json:"listings,omitempty"`
+	Shards   []*Past_Shard   `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	Listings []*Past_Listing `protobuf:"bytes,4,rep,name=listings,proto3" json:"listings,omitempty"`
+	// From edition 5: before this time no closed poll is looked at, but at its last moment.
+	SealsDueMs    int64 `protobuf:"varint,320,opt,name=seals_due_ms,json=sealsDueMs,proto3" json:"seals_due_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -682,6 +684,13 @@ func (x *Past) GetListings() []*Past_Listing {
 		return x.Listings
 	}
 	return nil
+}
+
+func (x *Past) GetSealsDueMs() int64 {
+	if x != nil {
+		return x.SealsDueMs
+	}
+	return 0
 }
 
 // Span is the time from one moment up to another.
@@ -2364,12 +2373,14 @@ const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\bfirst_ms\x18\xc8\x01 \x01(\x03R\afirstMs\x1a@\n" +
 	"\vUnreachable\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\fR\agateway\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xc2\x04\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xe5\x04\n" +
 	"\x04Past\x126\n" +
 	"\bunserved\x18\x01 \x03(\v2\x1a.quorumglass.rules.v1.SpanR\bunserved\x12.\n" +
 	"\x04jams\x18\x02 \x03(\v2\x1a.quorumglass.rules.v1.SpanR\x04jams\x128\n" +
 	"\x06shards\x18\x03 \x03(\v2 .quorumglass.rules.v1.Past.ShardR\x06shards\x12>\n" +
-	"\blistings\x18\x04 \x03(\v2\".quorumglass.rules.v1.Past.ListingR\blistings\x1a\xe4\x01\n" +
+	"\blistings\x18\x04 \x03(\v2\".quorumglass.rules.v1.Past.ListingR\blistings\x12!\n" +
+	"\fseals_due_ms\x18\xc0\x02 \x01(\x03R\n" +
+	"sealsDueMs\x1a\xe4\x01\n" +
 	"\x05Shard\x12,\n" +
 	"\x03out\x18\x01 \x03(\v2\x1a.quorumglass.rules.v1.SpanR\x03out\x125\n" +
 	"\acrowded\x18\xac\x02 \x03(\v2\x1a.quorumglass.rules.v1.SpanR\acrowded\x12'\n" +
