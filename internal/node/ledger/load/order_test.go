@@ -46,3 +46,16 @@ func TestMembersAreRankedPollByPollForAFewCalls(t *testing.T) {
 		t.Errorf("the last rank is %d", order.Last())
 	}
 }
+
+// With 20,000 polls, 195,000 calls once waited for the list, outside any allowance.
+func TestNoCallWaitsForAnotherToListThePolls(t *testing.T) {
+	var order Order
+	now := time.Unix(1000, 0)
+	order.Rank(now, []byte("a"), func() []*api.Job {
+		order.Rank(now.Add(time.Hour), []byte("b"), func() []*api.Job {
+			t.Error("the polls were listed twice at once")
+			return nil
+		})
+		return nil
+	})
+}
