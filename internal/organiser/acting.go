@@ -132,6 +132,12 @@ func (d *Desk) logChange(tx *store.Tables, p *Poll, plan rollchange.Plan) error 
 		case len(old) == 0 || old[0].Weight == 0:
 			counts.Added++
 			told = append(told, now.Label()+" is added")
+		case now.Proxy.Given && now.Proxy != old[0].Proxy:
+			counts.Replaced, counts.SentElsewhere = counts.Replaced+1, counts.SentElsewhere+1
+			holder, _ := tx.Members.List(p, store.WithID(now.Proxy.Holder)) // if the disk fails, so does the entry
+			for _, v := range holder {
+				told = append(told, fmt.Sprintf("%s gives a proxy to %s", now.Label(), v.Label()))
+			}
 		case now.Email != "" && now.Email != old[0].Email:
 			counts.Replaced, counts.SentElsewhere = counts.Replaced+1, counts.SentElsewhere+1
 			told = append(told, fmt.Sprintf("%s gets a new link, at %s in place of %s", old[0].Label(), now.Email, cmp.Or(old[0].Email, "no address")))

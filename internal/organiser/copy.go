@@ -76,19 +76,26 @@ func asFile(voters roll.Roll, form roll.Form, before roll.Layout) ([]byte, Readi
 	if len(form.Breakdowns) > 0 {
 		rows[0] = append(rows[0][:3], form.Breakdowns...)
 	}
+	var profiles roll.ProfileColumns
 	for _, v := range voters {
-		rows = append(rows, append([]string{v.Email, v.Name, count.Format(v.Weight, form.Decimals)}, form.Split(v)...))
+		profiles.Include(v)
+	}
+	width := len(rows[0])
+	rows[0] = append(rows[0], profiles.Headings(rows[0])...)
+	for _, v := range voters {
+		rows = append(rows, slices.Concat([]string{v.Email, v.Name, count.Format(v.Weight, form.Decimals)}, form.Split(v), profiles.Cells(v)))
 	}
 	var file bytes.Buffer
 	csv.NewWriter(&file).WriteAll(rows) // a buffer cannot fail
 	layout := roll.Layout{Header: true, Email: 1, Name: 2}
+	profiles.Place(&layout, width)
 	if voters.Weight() != uint64(len(voters)) {
 		layout.Weight = 3
 	}
 	if before.Group != 0 {
 		layout.Group = 4
 	}
-	for column := 5; column <= len(rows[0]); column++ {
+	for column := 5; column <= width; column++ {
 		layout.Group, layout.MoreGroups = 4, append(layout.MoreGroups, column)
 	}
 	decided := roll.Decisions{WeightChosen: true, DecimalMark: roll.Point, NoTotals: true, GroupsAsWritten: true} // these have been a poll's voters

@@ -37,6 +37,7 @@ const (
 	ErrOtherAccount  = Problem("Another account has signed in as this voter before. If that was not you, or it is no longer yours, ask the organiser to replace your link.")
 	ErrHasVoted      = Problem("This account has had another link, which has voted in a poll that is still open. Sign in again once that has closed.")
 	errMayHaveVoted  = Problem("This account has had another link, and the network cannot say just now whether that has voted. Try again in a moment.")
+	errProxyGiven    = Problem("You have given a proxy, so its holder votes for you. To vote yourself, ask the organiser to withdraw it.")
 	ErrLinkWithdrawn = Problem("Your link has been withdrawn. Ask the organiser.")
 )
 
@@ -147,7 +148,10 @@ func (d *Door) admit(c *client.Client, visitor Visitor, unvoted *lastNumber) (ad
 		if p.LacksLink(v.Member) || (p.Issuing.IsReplacing(v.Serial) && !p.Issuing.Entered) {
 			return ErrLinkWithdrawn
 		}
-		admission = Admission{Title: summaryOf(p).Title, Voter: v.Label(), holder: cmp.Or(v.Name, v.Email)}
+		if v.Proxy.Given {
+			return errProxyGiven
+		}
+		admission = Admission{Title: summaryOf(p).Title, Voter: v.Label(), holder: v.Salutation()}
 		admission.Link, admission.SecondLink = i.links(v)
 		return nil
 	})

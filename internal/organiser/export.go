@@ -1,21 +1,14 @@
 package organiser
 
 import (
-	_ "embed"
-	"encoding/base64"
 	"encoding/csv"
 	"fmt"
-	"html/template"
 	"io"
 	"slices"
 	"strings"
 	"unicode"
 
-	"github.com/skip2/go-qrcode"
-
 	"github.com/quorumglass/quorumglass/internal/count"
-	"github.com/quorumglass/quorumglass/internal/net/client/organising"
-	"github.com/quorumglass/quorumglass/internal/organiser/outbox"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
@@ -49,7 +42,22 @@ func (d *Desk) WriteVoters(w io.Writer, id string, voters []Voter) error {
 	for _, v := range voters {
 		rows = append(rows, append(cellsOf(v.Member, p.Form().Decimals), v.HasVoted(), v.Message.Kind, v.Message.State, roll.EscapeFormula(v.Message.Detail)))
 	}
-	return WriteCSV(w, rows)
+	return WriteCSV(w, withProfiles(rows, func(i int) Member { return voters[i].Member }))
+}
+
+// withProfiles adds what the roll has of each voter to rows that are headings and then one for each. It comes last, so the other columns keep their places.
+func withProfiles(rows [][]string, voter func(int) Member) [][]string {
+	var columns roll.ProfileColumns
+	for i := range rows[1:] {
+		columns.Include(voter(i).Voter)
+	}
+	rows[0] = append(rows[0], columns.Headings(rows[0])...)
+	for i := range rows[1:] {
+		for _, cell := range columns.Cells(voter(i).Voter) {
+			rows[i+1] = append(rows[i+1], roll.EscapeFormula(cell))
+		}
+	}
+	return rows
 }
 
 func cellsOf(v Member, decimals count.Decimals) []string {
@@ -70,32 +78,5 @@ func (d *Desk) WriteLinks(w io.Writer, id string, voters []Voter) error {
 	for _, v := range linked {
 		rows = append(rows, append(cellsOf(v.Member, i.Form().Decimals), v.Link, v.Second))
 	}
-	return WriteCSV(w, rows)
-}
-
-//go:embed letters.html
-var lettersHTML string
-
-// WriteLetters writes an HTML document to print, with a page for each voter.
-func (d *Desk) WriteLetters(w io.Writer, id string, voters []Voter) error {
-	i, err := d.issuer(id)
-	if err != nil {
-		return err
-	}
-	linked, err := d.handOut(i, voters, onLetters)
-	if err != nil {
-		return err
-	}
-	letters, err := template.New("").Funcs(template.FuncMap{"code": codeImage, "named": organising.NamedLink}).Parse(lettersHTML)
-	if err != nil {
-		return err
-	}
-	return letters.Execute(w, map[string]any{"Poll": i.Job.Spec(), "IsRoll": i.IsRoll, "Opened": outbox.Opened(i.Poll), "Opens": outbox.OpensLater(i.Poll), "Closes": i.Closes().Format(outbox.DateFormat), "Letters": linked})
-}
-
-// codeImage returns a link's QR code as a data URL.
-func codeImage(link string) (template.URL, error) {
-	const onePixelPerSquare = -1
-	image, err := qrcode.Encode(link, qrcode.Medium, onePixelPerSquare)
-	return template.URL("data:image/png;base64," + base64.StdEncoding.EncodeToString(image)), err
+	return WriteCSV(w, withProfiles(rows, func(i int) Member { return linked[i].Member }))
 }

@@ -14,10 +14,14 @@ import (
 
 // tend brings a poll up to date, and does what is due in it.
 func (d *Desk) tend(ctx context.Context, p *Poll) {
-	if p.Stage() == Draft || p.IsOver() || d.isRollAtRest(p) {
+	if p.Stage() == Draft || p.IsOver() {
 		return
 	}
-	err := d.catchUp(ctx, p.ID)
+	err := d.endLapsedProxies(ctx, p)
+	if err == nil && d.isRollAtRest(p) {
+		return
+	}
+	err = cmp.Or(err, d.catchUp(ctx, p.ID))
 	if ctx.Err() == nil {
 		d.db.Set(p.ID, func(p *Poll) { p.Trouble = Explain(err) })
 	}

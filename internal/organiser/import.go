@@ -143,7 +143,6 @@ func startOf(text string) string {
 }
 
 func readRoll(tx *store.Tables, p *Poll) (*Import, error) {
-	const shown = 5
 	content, err := tx.Files.Get(p.ID, store.RollFile)
 	if err != nil || content == nil {
 		return nil, err
@@ -152,7 +151,12 @@ func readRoll(tx *store.Tables, p *Poll) (*Import, error) {
 	if err != nil {
 		return nil, err
 	}
-	layout := p.Reading.Layout
+	return readSheet(sheet, p.Public), nil
+}
+
+func readSheet(sheet *roll.Sheet, p store.Public) *Import {
+	const shown = 5
+	layout := layoutOf(p.Reading)
 	if layout.Header { // or else what looks like a title may be a voter
 		sheet.DropTitles()
 	}
@@ -160,13 +164,13 @@ func readRoll(tx *store.Tables, p *Poll) (*Import, error) {
 	for _, row := range sheet.Rows[:min(shown, len(sheet.Rows))] {
 		in.Top = append(in.Top, roll.Row{Number: row.Number, Cells: slices.Clone(row.Cells)})
 	}
-	if what := faultOf(layout); what != "" {
+	if what := faultOf(p.Reading.Layout); what != "" {
 		in.Faults = []Fault{{What: what}}
-		return in, nil
+		return in
 	}
-	if err := mend(p.Reading, sheet); err != nil {
+	if err := mend(p.Reading, layout, sheet); err != nil {
 		in.Faults = []Fault{{What: Explain(err)}}
-		return in, nil
+		return in
 	}
 	top := sheet.Rows[0].Number
 	in.LeftOut = sheet.Take(p.Reading.LeftOut)
@@ -185,7 +189,7 @@ func readRoll(tx *store.Tables, p *Poll) (*Import, error) {
 	}
 	if doubt := sheet.MarkDoubt(layout); doubt != nil { // no weight is known until that is settled
 		in.Doubts = append(in.Doubts, doubt...)
-		return in, nil
+		return in
 	}
 	layout.AddUp = p.Reading.AddUpWeights
 	written := sheet.Decimals(layout)
@@ -193,13 +197,14 @@ func readRoll(tx *store.Tables, p *Poll) (*Import, error) {
 		in.Warnings = append(in.Warnings, fmt.Sprintf("The weights have up to %d decimals, and are rounded to %d.", written, layout.Decimals))
 	}
 	in.Form = sheet.Form(layout)
+	var err error
 	in.roll, err = sheet.Read(layout)
 	if problems, ok := errors.AsType[roll.Problems](err); ok {
 		in.Faults = takeFaults(sheet, problems)
 		in.roll, _ = sheet.Read(layout) // with none left, the faults say why
 	}
 	if added := sheet.Size(layout) - len(in.roll); in.roll != nil && added > 0 {
-		in.Warnings = append(in.Warnings, fmt.Sprintf("Added to the weight of an earlier row with the same address: %s.", display.Count(added, "row")))
+		in.Warnings = append(in.Warnings, fmt.Sprintf("Added to the weight of an earlier row with the same address or number: %s.", display.Count(added, "row")))
 	}
 	in.merge(p.Reading)
 	in.Doubts = append(in.Doubts, sheet.Doubts(layout, in.roll, p.Reading.Decisions)...)
@@ -211,7 +216,16 @@ func readRoll(tx *store.Tables, p *Poll) (*Import, error) {
 	} else {
 		in.sumUp(cmp.Or(int(p.Plan.GroupMinimum), defaultGroupMinimum))
 	}
-	return in, nil
+	return in
+}
+
+// layoutOf has the column of surnames too, unless there is no other of names.
+func layoutOf(r Reading) roll.Layout {
+	layout := r.Layout
+	if layout.Surname = 0; layout.Name > 0 && r.Surname != layout.Name {
+		layout.Surname = r.Surname
+	}
+	return layout
 }
 
 func mayHaveAddress(row roll.Row) bool { return strings.Contains(strings.Join(row.Cells, ""), "@") }
@@ -230,7 +244,7 @@ func topDoubt(top roll.Row, layout roll.Layout) roll.Problem {
 func faultOf(layout roll.Layout) string {
 	used := layout.Columns()
 	switch {
-	case layout.Email <= 0 && layout.Name <= 0:
+	case layout.Email <= 0 && layout.Name <= 0 && layout.Member <= 0:
 		return "Choose the column that has the addresses, or the one that has the names."
 	case len(layout.Groups()) > disclosure.MaxBreakdowns:
 		return fmt.Sprintf("Choose at most %d columns of groups.", disclosure.MaxBreakdowns)
@@ -240,7 +254,7 @@ func faultOf(layout roll.Layout) string {
 	return ""
 }
 
-func mend(r Reading, sheet *roll.Sheet) error {
+func mend(r Reading, layout roll.Layout, sheet *roll.Sheet) error {
 	const mostAdded = 1 << 20 // cells, since a short row is filled out to the column that is changed
 	if sheet.SpreadGroups(r.Layout.Groups()...) != nil {
 		return Problem("This workbook is too large. Save it as CSV, with a group in every row.")
@@ -248,9 +262,9 @@ func mend(r Reading, sheet *roll.Sheet) error {
 	width, added := len(sheet.Rows[0].Cells), 0
 	for i := range sheet.Rows {
 		row := &sheet.Rows[i]
-		had, isVoter := len(row.Cells), i > 0 || !r.Layout.Header
-		if isVoter && r.Layout.Name > 0 && r.Layout.Name <= width && r.Surname != r.Layout.Name {
-			row.Set(r.Layout.Name, row.Cell(r.Layout.Name)+" "+row.Cell(r.Surname))
+		had := len(row.Cells)
+		if (i > 0 || !layout.Header) && layout.Name <= width {
+			row.JoinName(layout)
 		}
 		for column, text := range r.Mended[row.Number] {
 			if column >= 1 && column <= width {
@@ -279,7 +293,7 @@ func takeFaults(sheet *roll.Sheet, problems roll.Problems) (faults []Fault) {
 			faults[len(faults)-1].What = "This file cannot be used: " + problem.What + ". " + sentence(problem.Fix)
 		}
 		if problem.Repeat {
-			faults[len(faults)-1].What = problem.What + "." // it begins with an address
+			faults[len(faults)-1].What = problem.What + "." // it may begin with an address
 		}
 	}
 	for i, row := range sheet.Take(numbers) {

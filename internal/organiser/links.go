@@ -57,8 +57,16 @@ func (d *Desk) issuerOf(c *client.Client, p *Poll) (*issuer, error) {
 	return &issuer{p, c, d.registrar(p), sites}, nil
 }
 
+// links have the proxies that the voter holds too. They must not be made for one who has given theirs.
 func (i *issuer) links(v Voter) (link, second string) {
-	return organising.Links(i.sites, derivePass(i.client, i.registrar, i.Job, v.Member))
+	link, second = organising.Links(i.sites, derivePass(i.client, i.registrar, i.Job, v.Member))
+	for _, giver := range v.Holds {
+		if !i.LacksLink(giver) {
+			pass := derivePass(i.client, i.registrar, i.Job, giver)
+			link, second = organising.WithProxy(link, pass, giver.Salutation()), organising.WithProxy(second, pass, giver.Salutation())
+		}
+	}
+	return link, second
 }
 
 // Link returns one voter's link, to hand over in some other way.
@@ -100,6 +108,10 @@ func (d *Desk) handOut(i *issuer, voters []Voter, by road) ([]linkedVoter, error
 	if err != nil {
 		return nil, err
 	}
+	if len(voters) == 1 && voters[0].Proxy.Given {
+		return nil, store.ErrProxyGiven
+	}
+	voters = slices.DeleteFunc(slices.Clone(voters), func(v Voter) bool { return v.Proxy.Given })
 	counts := actions.Counts{Exported: len(voters)}
 	if by == onScreen {
 		counts = actions.Counts{Shown: len(voters)}

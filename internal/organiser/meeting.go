@@ -141,6 +141,9 @@ func (d *Desk) addDraftOn(front string, p *Poll) (string, error) {
 		}
 		p.Roll, p.Plan.Organiser, p.Plan.Contact = front.Roll, front.Plan.Organiser, front.Plan.Contact
 		p.Plan.Committee, p.Plan.Unlisted, p.Plan.VotesMayShow = front.Plan.Committee, front.Plan.Unlisted, p.Plan.VotesMayShow || front.Plan.VotesMayShow
+		if p.Plan.Language == "" && !p.InMeeting { // a motion is quicker with no details to fetch
+			p.Plan.Language, p.Plan.Translations, p.Plan.Logo = front.Plan.Language, front.Plan.Translations, cmp.Or(p.Plan.Logo, front.Plan.Logo)
+		}
 		return tx.Polls.Put(p)
 	})
 }
@@ -168,7 +171,11 @@ func (d *Desk) proposeOnRoll(p *Poll, g *client.Genesis) (*proposal, error) {
 		return nil, problemf("%s Change those members' weights; or, in this vote's settings, count each member once or accept that votes may show.", sentence(err.Error()))
 	}
 	spec, err := requestOf(p, g, func(written plan.Poll) (*api.JobSpec, error) { return written.SpecOn(e) })
-	return &proposal{spec: spec, details: p.Plan.Details(spec), registrar: d.registrar(p), crowds: e.Crowds, draft: p.ID}, err
+	proposed := &proposal{spec: spec, details: p.Plan.Details(spec), registrar: d.registrar(p), crowds: e.Crowds, draft: p.ID}
+	if e.Proxies > 0 && !p.InMeeting {
+		proposed.warnings = []string{e.ProxyWarning()}
+	}
+	return proposed, err
 }
 
 // findLaunch returns the number of the poll that a draft has made, or 0.

@@ -129,7 +129,7 @@ func (d *Desk) readForAmendment(ctx context.Context, front string, request rollc
 		return nil, err
 	}
 	// Ending a stolen link waits for nothing that it can do without.
-	if err := d.readOpenPolls(ctx, c, p, len(request.Join) > 0); err != nil || !request.MayAdd() {
+	if err := d.readOpenPolls(ctx, c, p, len(request.Join) > 0); err != nil || !(request.MayAdd() || request.Delegate.Gives()) {
 		return nil, err
 	}
 	return voting.New(c).UnsealedOf(ctx, p.Number)
@@ -146,7 +146,7 @@ func openPolls(tx *store.Tables, front *Poll, unsealed []*api.Job) (open []rollc
 		return nil, err
 	}
 	for _, p := range append(known, unknown...) {
-		o := rollchange.OpenPoll{ID: p.ID, Number: p.Number, Spec: p.Job.Spec(), Admitted: p.Admitted, Counted: p.Job.ElectorateNow().Size, LacksTurnout: p.LacksTurnout()}
+		o := rollchange.OpenPoll{ID: p.ID, Number: p.Number, Spec: p.Job.Spec(), Admitted: p.Admitted, Counted: p.Job.ElectorateNow().Size, LacksTurnout: p.LacksTurnout(), InMeeting: p.InMeeting}
 		if o.Shifts, err = tx.History.Shifts(p); err != nil {
 			return nil, err
 		}

@@ -178,7 +178,7 @@ func (f *registerFile) covers(other *registerFile) bool {
 }
 
 func isSame(a, b roll.Voter) bool {
-	return a.Key() == b.Key() && a.Weight == b.Weight && a.Group == b.Group
+	return a.Identity() == b.Identity() && a.Weight == b.Weight && a.Group == b.Group
 }
 
 // replaceMembers keeps the messages of those who stay as they were.

@@ -58,6 +58,8 @@ const format2 = `
 	PRAGMA secure_delete = OFF;
 	INSERT INTO files SELECT poll, 'result.' || extension, unseal(content) FROM results;
 	CREATE TABLE stale AS SELECT * FROM files, (VALUES (1), (2), (3), (4), (5));
+	DROP INDEX members_by_holder; ALTER TABLE members DROP holder; ALTER TABLE members DROP member_no;
+	ALTER TABLE members DROP language; ALTER TABLE members DROP postal; ALTER TABLE members DROP other;
 	DROP TABLE stale; DROP TABLE results; PRAGMA user_version = 2`
 
 func TestResultsThatVersion3StoredAreSealed(t *testing.T) {

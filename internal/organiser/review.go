@@ -185,6 +185,7 @@ func (d *Desk) proposalFor(p *Poll, g *client.Genesis, account ed25519.PrivateKe
 		return nil, err
 	}
 	spec := proposed.spec
+	proposed.warnings = append(proposed.warnings, untranslated(p.Plan, organising.Texts(spec, proposed.details, nil))...)
 	switch open := time.Until(time.UnixMilli(spec.ClosesMs)); {
 	case open <= 0:
 		return nil, Problem("The closing time has passed. Choose a later one.")

@@ -137,7 +137,11 @@ func (d *Desk) electorate(front string) (e plan.Electorate, err error) {
 		case !h.Matches(p.Ledger.Digest):
 			return rollchange.Error{Obstacle: rollchange.StaleRoll}
 		}
-		return nil
+		givers, err := tx.Members.List(p, store.Givers)
+		if e.Proxies = len(givers); e.Proxies > 0 && isMeetingOver(p) {
+			return rollchange.Error{Obstacle: rollchange.ProxiesLapsed}
+		}
+		return err
 	})
 	return e, err
 }

@@ -56,8 +56,10 @@ type Status struct {
 	MinBallots   uint32    `json:"min_ballots,omitempty"`
 	GroupMinimum uint32    `json:"group_minimum,omitempty"`
 	Weighted     bool      `json:"weighted"`
-	Spare        uint32    `json:"spare"`
-	Revoked      uint32    `json:"revoked"`
+	// Numbered says that the roll goes by member numbers.
+	Numbered bool   `json:"numbered,omitempty"`
+	Spare    uint32 `json:"spare"`
+	Revoked  uint32 `json:"revoked"`
 	// Unlisted is how many were added whom the desk does not know of. Until [Desk.Recall] has them, no more can be.
 	Unlisted int `json:"unlisted_voters,omitempty"`
 	// Untold holds up additions too, until [Desk.RecallReplacement] has had each.
@@ -150,6 +152,9 @@ func (d *Desk) Status(id string) (Status, error) {
 	s := summaryOf(p)
 	s.Presence, s.Danger = d.lookout.report(p)
 	batches, err := d.db.CountVoters(p)
+	if err == nil {
+		s.Numbered, err = d.db.Members.AreNumbered(p)
+	}
 	batches = admittedTo(p, batches)
 	s.Form, s.Groups, s.Messages = p.Form(), turnoutByGroup(p, batches), map[string]int{}
 	var size int

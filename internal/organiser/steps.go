@@ -47,6 +47,13 @@ func (d *Desk) settleAmendment(ctx context.Context, p *Poll, limit Limit) (refus
 		if err := enterSteps(tx, p, d.registrar(p), a, made); err != nil {
 			return err
 		}
+		if failure == nil {
+			p.Standing.ProxiesEndMs = cmp.Or(a.ProxiesEndMs, p.Standing.ProxiesEndMs)
+			if err := tx.Members.SetProfiles(p, a.Corrected); err != nil {
+				return err
+			}
+			a.Corrected = nil
+		}
 		_, isOvertaken := errors.AsType[rollchange.Error](failure) // by a copy that has taken the roll over, and so has the last word
 		switch p.Standing.Amendment = a; {
 		case failure != nil && !isRefused:
@@ -195,5 +202,9 @@ func enterSteps(tx *store.Tables, p *Poll, registrar ed25519.PrivateKey, a *roll
 	if err := cmp.Or(tx.Polls.SetAdmitted(a.Admitted), tx.Members.Put(p, a.Members[first:a.Entered])); err != nil {
 		return err
 	}
-	return cmp.Or(takeUpLinks(tx, p, registrar), inviteNewLinks(tx, p, a.Members[first].ID))
+	recipient := a.Members[first].ID
+	if proxy := a.Members[first].Proxy; proxy.Given {
+		recipient = proxy.Holder
+	}
+	return cmp.Or(takeUpLinks(tx, p, registrar), inviteNewLinks(tx, p, recipient))
 }

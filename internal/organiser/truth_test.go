@@ -20,7 +20,7 @@ func TestTheConsoleSaysWhatIsSo(t *testing.T) {
 			i, err := o.issuer(o.id)
 			o.must(err)
 			i.Job.Spec().Contact = ""
-			body := outbox.Fill(i.Poll, Text{Body: "Vote by {closes}, or ask {contact}.\n\n" + outbox.DefaultWording.Invitation.Body}, roll.Voter{}, "link", "").Body
+			body := outbox.Fill(i.Poll, Text{Body: "Vote by {closes}, or ask {contact}.\n\n" + outbox.DefaultWording.Invitation.Body}, "", Voter{}, "link", "").Body
 			if !strings.HasPrefix(body, "Vote by "+i.Closes().Format(outbox.DateFormat)) || strings.Contains(body, "Questions?") {
 				o.Error(body)
 			}
@@ -31,7 +31,7 @@ func TestTheConsoleSaysWhatIsSo(t *testing.T) {
 			o.must(err)
 			var v Voter
 			v.Name = "Zoë #1 & Co."
-			m := outbox.Fill(i.Poll, Text{Body: "{link}"}, v.Voter, "https://a.example/vote#one", "")
+			m := outbox.Fill(i.Poll, Text{Body: "{link}"}, "", v, "https://a.example/vote#one", "")
 			if m.Body != "https://a.example/vote#one" || !strings.Contains(m.HTML, `"https://a.example/vote#one&amp;name=Zo%C3%AB%20%231%20%26%20Co."`) {
 				o.Error(m.Body, m.HTML)
 			}

@@ -20,7 +20,7 @@ var Selections = map[string]func(Voter) bool{
 	"failed":     func(v Voter) bool { return v.Message.State == "failed" },
 }
 
-// Voters lists those of a selection whose name, address or group holds a text.
+// Voters lists those of a selection whose member number, name, address or group holds a text.
 func (d *Desk) Voters(id, selection, search string) ([]Voter, error) {
 	selected, ok := Selections[selection]
 	if !ok {
@@ -46,7 +46,7 @@ func (d *Desk) Voters(id, selection, search string) ([]Voter, error) {
 	}
 	search = records.Searchable(strings.TrimSpace(search))
 	return slices.DeleteFunc(voters, func(v Voter) bool {
-		return !selected(v) || (search != "" && !strings.Contains(records.Searchable(v.Name+"\n"+v.Email+"\n"+v.Group), search))
+		return !selected(v) || (search != "" && !strings.Contains(records.Searchable(v.MemberNo+"\n"+v.Name+"\n"+v.Email+"\n"+v.Group), search))
 	}), err
 }
 

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -16,9 +15,6 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
-	"golang.org/x/text/encoding"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/command"
@@ -43,6 +39,8 @@ type outreach struct {
 	mail         outbox.Mail
 	text         organiser.Text
 	bodyPath     string
+	// language is that of the text, or empty for all voters who have none of their own.
+	language string
 }
 
 // A lentDesk is a register's desk, and the id of its one poll.
@@ -90,6 +88,11 @@ func (o *outreach) withDesk(ctx context.Context, s *command.Session, poll string
 	if err != nil {
 		return err
 	}
+	learning, cancel := s.Limit(ctx)
+	if err := desk.LearnTranslations(learning); err != nil {
+		s.Warn("mail and letters will have the poll's title untranslated, since its details could not be read: %v", err)
+	}
+	cancel()
 	if err := lent.warnIfBehind(s, desk.File); err != nil {
 		return err
 	}
@@ -142,33 +145,10 @@ func (o *outreach) addMailFlags(cmd *cobra.Command, flags *pflag.FlagSet) {
 	addOAuthFlags(flags, &o.mail.OAuth)
 	flags.StringVar(&o.mail.RefreshToken, "smtp-refresh-token", "", `what "poll mail-token" printed; set QUORUMGLASS_SMTP_REFRESH_TOKEN`)
 	flags.StringVar(&o.text.Subject, "subject", "", "a subject of your own")
-	flags.StringVar(&o.bodyPath, "body", "", "a text `file` of your own, with {link}, and if you like {name}, {title}, {closes} and {second_link}")
+	flags.StringVar(&o.bodyPath, "body", "", "a text `file` of your own, with {link}, and if you like {name}, {title}, {closes}, {second_link}, {member} and any kept column's {heading}")
+	flags.StringVar(&o.language, "language", "", "--subject and --body are only for the voters of this `language`, and are kept; save each language's with --test, and then send")
 	cmd.MarkFlagRequired("smtp-host")
 	cmd.MarkFlagRequired("sender")
-}
-
-// reword changes one of a poll's texts, as far as the flags say. The desk keeps the change.
-func (o *outreach) reword(desk *organiser.Desk, id string, which func(*organiser.Wording) *organiser.Text) error {
-	status, err := desk.Status(id)
-	if err != nil {
-		return err
-	}
-	text := which(&status.Wording)
-	if o.text.Subject != "" {
-		text.Subject = o.text.Subject
-	}
-	if o.bodyPath != "" {
-		body, err := os.ReadFile(o.bodyPath)
-		if err != nil {
-			return err
-		}
-		body, _, err = transform.Bytes(unicode.BOMOverride(encoding.UTF8Validator), body)
-		if err != nil {
-			return command.UsageError{Err: fmt.Errorf("%s is not in UTF-8, so its accents would be garbled; save it as UTF-8", o.bodyPath)}
-		}
-		text.Body = strings.ReplaceAll(string(body), "\r\n", "\n")
-	}
-	return desk.Outbox.SetWording(id, status.Wording)
 }
 
 func inviteCommand(kind string) *cobra.Command {
@@ -494,7 +474,7 @@ func (v turnoutView) WriteText(w io.Writer) {
 			fmt.Fprintln(w, "NAME\tEMAIL\tGROUP\tVOTED\tLATEST MESSAGE")
 			for _, voter := range v.listed {
 				m := voter.Message
-				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s %s %s\n", display.Plain(voter.Name), display.Plain(voter.Email), display.Plain(voter.Group), voter.HasVoted(), m.Kind, m.State, display.Plain(m.Detail))
+				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s %s %s\n", nameOf(voter.Voter), display.Plain(voter.Email), display.Plain(voter.Group), voter.HasVoted(), m.Kind, m.State, display.Plain(m.Detail))
 			}
 		})
 		fmt.Fprintln(w)

@@ -36,6 +36,9 @@ type passFile struct {
 	// These are found before anything is written.
 	size               int
 	hasDetails, isWide bool
+	profiles           roll.ProfileColumns
+	// holders has the holder of each proxy among them, by its giver's id.
+	holders map[uint32]holder
 }
 
 // writePasses makes a new file. One that has these very passes, from a run that was cut short, will do.
@@ -69,7 +72,15 @@ func (f *passFile) measure(voters []rollchange.Member) error {
 	f.size += len(voters)
 	for _, v := range voters {
 		f.hasDetails = f.hasDetails || v.Email != "" || v.Group != ""
-		f.isWide = f.isWide || organiser.NeedsByteOrderMark([]string{v.Name, v.Email, v.Group})
+		f.isWide = f.isWide || organiser.NeedsByteOrderMark([]string{v.Name, v.Email, v.Group, v.MemberNo, v.Postal, string(v.Other)})
+		f.profiles.Include(v.Voter)
+		if v.Proxy.Given && f.holders == nil {
+			var err error
+			if f.holders, err = holdersIn(f.register, f.sites); err != nil {
+				return err
+			}
+			f.hasDetails, f.isWide = true, f.isWide || haveWideNames(f.holders)
+		}
 	}
 	return nil
 }
@@ -79,7 +90,11 @@ func (f *passFile) write(ctx context.Context, to io.Writer, report func(done, to
 	if f.isWide || organiser.NeedsByteOrderMark(f.sites) {
 		w.WriteString(organiser.ByteOrderMark)
 	}
-	csv.NewWriter(w).WriteAll([][]string{f.row("serial", "name", "weight", "credential", "link", "second_link", "email", "group")})
+	headings := f.row("serial", "name", "weight", "credential", "link", "second_link", "email", "group")
+	if headings = append(headings, f.profiles.Headings(headings)...); f.holders != nil {
+		headings = append(headings, "holders_link")
+	}
+	csv.NewWriter(w).WriteAll([][]string{headings})
 	var done int
 	var readErr error
 	shares := func(yield func(func() (signedRows, error)) bool) {
@@ -115,7 +130,19 @@ func (f *passFile) sign(voters []rollchange.Member) signedRows {
 	for _, v := range voters {
 		pass := f.register.Pass(v)
 		link, second := organising.Links(f.sites, pass)
-		rows.Write(f.row(fmt.Sprint(pass.Serial), roll.EscapeFormula(v.Name), roll.FormatWeight(v.Weight, f.register.Decimals()), pass.Text(), link, second, roll.EscapeFormula(v.Email), roll.EscapeFormula(v.Group)))
+		h, isHeld := f.holders[v.ID]
+		if isHeld { // so that no mail merge sends it to the giver
+			v.Name, v.Email, v.Profile = h.Salutation()+" for "+v.Salutation(), h.Email, h.Profile
+			link, second = organising.NamedLink(link, v.Name), organising.NamedLink(second, v.Name)
+		}
+		row := f.row(fmt.Sprint(pass.Serial), roll.EscapeFormula(v.Name), roll.FormatWeight(v.Weight, f.register.Decimals()), pass.Text(), link, second, roll.EscapeFormula(v.Email), roll.EscapeFormula(v.Group))
+		for _, cell := range f.profiles.Cells(v.Voter) {
+			row = append(row, roll.EscapeFormula(cell))
+		}
+		if f.holders != nil {
+			row = append(row, h.link)
+		}
+		rows.Write(row)
 	}
 	rows.Flush()
 	return signedRows{text.Bytes(), len(voters)}

@@ -30,6 +30,10 @@ type rollSource struct {
 	Roll           string        `yaml:"roll,omitempty"`
 	EmailColumn    string        `yaml:"email-column,omitempty"`
 	NameColumn     string        `yaml:"name-column,omitempty"`
+	SurnameColumn  string        `yaml:"surname-column,omitempty"`
+	MemberColumn   string        `yaml:"member-column,omitempty"`
+	LanguageColumn string        `yaml:"language-column,omitempty"`
+	PostalColumns  plan.Names    `yaml:"postal-column,omitempty"`
 	WeightColumn   string        `yaml:"weight-column,omitempty"`
 	GroupColumns   plan.Names    `yaml:"group-column,omitempty"`
 	RoundWeights   uint8         `yaml:"round-weights,omitempty"`
@@ -54,6 +58,10 @@ func (r *rollSource) addFlags(flags *pflag.FlagSet) {
 func (r *rollSource) addColumnFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&r.EmailColumn, "email-column", "", "the roll's `column` of addresses: a heading, a number from 1, or none")
 	flags.StringVar(&r.NameColumn, "name-column", "", "its `column` of names")
+	flags.StringVar(&r.SurnameColumn, "surname-column", "", "its `column` of surnames, if they have one of their own")
+	flags.StringVar(&r.MemberColumn, "member-column", "", "its `column` of member numbers, which then say who is who; all other columns are then kept for mail and exports")
+	flags.StringVar(&r.LanguageColumn, "language-column", "", "its `column` of languages, such as en or fr, for mail and letters")
+	flags.StringArrayVar((*[]string)(&r.PostalColumns), "postal-column", nil, "its `column` of postal addresses, for letters; repeat it for each line")
 	flags.StringVar(&r.WeightColumn, "weight-column", "", "its `column` of weights")
 	flags.StringArrayVar((*[]string)(&r.GroupColumns), "group-column", nil, "its `column` of groups, by which results are given too; repeat it for each breakdown")
 	flags.Var(&r.WeightDecimals, "weight-decimals", "round each weight to so many `decimals`, up to 6 (default as they are written)")
@@ -71,7 +79,7 @@ func (r *rollSource) addColumnFlags(flags *pflag.FlagSet) {
 	// votes. Give one when a refusal names it, having looked at the file (journal/rolls.md).
 	flags.TextVar(&r.HiddenRows, "hidden-rows", roll.Verdict(""), "whether to `keep|skip` the rows that a workbook hides")
 	flags.TextVar(&r.DecimalMark, "decimal-mark", roll.Mark(""), "whether a `point|comma` comes before the weights' decimals")
-	flags.BoolVar(&r.AddUpWeights, "add-up-weights", false, "the rows of one address are one voter, with the sum of their weights")
+	flags.BoolVar(&r.AddUpWeights, "add-up-weights", false, "the rows of one address or member number are one voter, with the sum of their weights")
 	flags.BoolVar(&r.FirstSheet, "first-sheet", false, "a workbook's other sheets have no voters")
 	flags.BoolVar(&r.NoTotals, "no-totals", false, "the rows that may be totals are voters")
 	flags.BoolVar(&r.GroupsAsWritten, "groups-as-written", false, "each spelling of a group's name is a group of its own")
@@ -88,7 +96,7 @@ func addVotesMayShowFlag(flags *pflag.FlagSet, given *bool) {
 var settling = map[roll.Doubt]string{
 	roll.OtherSheets:   "put all the voters in the first sheet, and give --first-sheet",
 	roll.HiddenRows:    "give --hidden-rows skip to leave such rows out, or --hidden-rows keep if they are voters",
-	roll.UnreadNumbers: "name the column of weights with --weight-column, or give --weight-column none for a weight of 1",
+	roll.UnreadNumbers: "name the column of weights with --weight-column, or give --weight-column none for a weight of 1; name one of member numbers with --member-column",
 	roll.MayBeTotals:   "delete any row of totals, and give --no-totals if those that are left are voters",
 	roll.UnclearMark:   "give --decimal-mark point if 1,200 is twelve hundred and 1.200 is 1.2, or --decimal-mark comma if it is the other way round",
 	roll.SameMailbox:   "delete one of the rows, or spell both alike and give --add-up-weights; or give --different-people if they are two people",
@@ -141,6 +149,7 @@ func (r *rollSource) readSheet(sheet *roll.Sheet) (rollView, error) {
 	if err := sheet.SpreadGroups(layout.Groups()...); err != nil {
 		return rollView{}, r.refusal(err, "")
 	}
+	sheet.JoinNames(layout)
 	var hidden, skipped []int
 	if r.HiddenRows == roll.Skip {
 		hidden = sheet.Hidden(layout)
@@ -180,6 +189,7 @@ func (r *rollSource) readSheet(sheet *roll.Sheet) (rollView, error) {
 
 func (r *rollSource) layout(sheet *roll.Sheet) (roll.Layout, error) {
 	choice := roll.Choice{Email: r.EmailColumn, Name: r.NameColumn, Weight: r.WeightColumn, NoHeader: r.NoHeader}
+	choice.Member, choice.Language, choice.Surname, choice.Postal = r.MemberColumn, r.LanguageColumn, r.SurnameColumn, r.PostalColumns
 	if len(r.GroupColumns) > 0 {
 		choice.Group, choice.MoreGroups = r.GroupColumns[0], r.GroupColumns[1:]
 	}
@@ -231,6 +241,7 @@ type rollView struct {
 	Separator   string      `json:"separator"`
 	Columns     roll.Layout `json:"columns"`
 	Ignored     []string    `json:"ignored_columns"`
+	Kept        []string    `json:"kept_columns,omitempty"`
 	Skipped     []int       `json:"skipped_rows,omitempty"`
 	Hidden      []int       `json:"skipped_hidden_rows,omitempty"`
 	AddedUp     int         `json:"added_up_rows,omitempty"`
@@ -301,11 +312,14 @@ func newRollView(file string, sheet *roll.Sheet, layout roll.Layout, voters roll
 		File: file, Voters: len(voters), TotalWeight: resultview.Weighed(voters.Weight(), layout.Decimals), Encoding: sheet.Encoding, Separator: sheet.Separator,
 		Columns: layout, Ignored: []string{}, Distinctive: voters.Distinctive(), Form: sheet.Form(layout), Roll: voters, read: sheet.Columns(layout),
 	}
+	kept := sheet.Kept(layout)
 	for i, cell := range sheet.Rows[0].Cells {
 		if !layout.Header {
 			cell = fmt.Sprint("column ", i+1)
 		}
-		if cell != "" && !layout.Uses(i+1) {
+		if slices.Contains(kept, i+1) {
+			v.Kept = append(v.Kept, cell)
+		} else if cell != "" && !layout.Uses(i+1) {
 			v.Ignored = append(v.Ignored, cell)
 		}
 	}
@@ -322,7 +336,7 @@ func (v rollView) WriteText(w io.Writer) {
 	display.Table(w, func(w io.Writer) {
 		fmt.Fprintln(w, "ROW\tNAME\tEMAIL\tWEIGHT\tGROUP")
 		for _, voter := range v.Roll[:min(v.Voters, shown)] {
-			fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\n", voter.Row, display.Plain(voter.Name), display.Plain(voter.Email), v.weighed(voter.Weight), display.Plain(voter.Group))
+			fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\n", voter.Row, nameOf(voter), display.Plain(voter.Email), v.weighed(voter.Weight), display.Plain(voter.Group))
 		}
 	})
 	if v.Voters > shown {
@@ -333,6 +347,15 @@ func (v rollView) WriteText(w io.Writer) {
 		fmt.Fprintf(w, "%s: %s, weighing %s.\n", cmp.Or(resultview.GroupLabel(group.Breakdown, group.Name), "In no group"), display.Count(group.Voters, "voter"), v.weighed(group.Weight))
 	}
 	v.writeSummary(w)
+}
+
+// nameOf is for a table that has their address beside it.
+func nameOf(v roll.Voter) string {
+	if v.MemberNo != "" {
+		v.Email = ""
+		return display.Plain(v.Label())
+	}
+	return display.Plain(v.Name)
 }
 
 func (v rollView) writeSummary(w io.Writer) {
@@ -352,10 +375,13 @@ func (v rollView) writeSummary(w io.Writer) {
 		fmt.Fprintf(w, "Left out, and given no pass: %s, which \"roll check\" lists without --skip-bad-rows.\n", display.Count(len(v.Skipped), "row"))
 	}
 	if v.AddedUp > 0 {
-		fmt.Fprintf(w, "Added to the weight of an earlier row with the same address: %s.\n", display.Count(v.AddedUp, "row"))
+		fmt.Fprintf(w, "Added to the weight of an earlier row with the same address or number: %s.\n", display.Count(v.AddedUp, "row"))
 	}
 	if len(v.Hidden) > 0 {
 		fmt.Fprintf(w, "Hidden, and given no pass: %s.\n", display.Count(len(v.Hidden), "row"))
+	}
+	if len(v.Kept) > 0 {
+		fmt.Fprintf(w, "Columns that are kept for mail and exports, and never sent to the network: %s.\n", display.Plain(strings.Join(v.Kept, ", ")))
 	}
 	if len(v.Ignored) > 0 {
 		fmt.Fprintf(w, "Columns that are not read: %s.\n", display.Plain(strings.Join(v.Ignored, ", ")))
@@ -391,6 +417,10 @@ email, name, weight and group, in any order and case; it needs one of the first 
 Other columns are ignored, unless a flag chooses them. Without a weight column,
 every voter has weight 1.
 
+Voters are told apart by their addresses, or their names if they have none. If the roll has
+member numbers, give --member-column. Those then say who is who, so two may share a name
+or an address, and every other column is kept for mail and exports.
+
 What could be read in two ways is refused until a flag decides it, such as a column
 of numbers that is not read, or rows that a filter hides. Each refusal names its flag.`,
 		Args: cobra.ExactArgs(1),
@@ -408,5 +438,5 @@ of numbers that is not read, or rows that a filter hides. Each refusal names its
 		return err
 	})
 	return command.Group("roll", "Check a list of voters, or keep a standing roll for many polls", check, createRollCommand(),
-		addMembersCommand(), removeMembersCommand(), replaceLinkCommand(), updateRollCommand(), inviteCommand(ofRoll), votersCommand(ofRoll))
+		addMembersCommand(), removeMembersCommand(), replaceLinkCommand(), updateRollCommand(), proxyCommand(), inviteCommand(ofRoll), votersCommand(ofRoll))
 }

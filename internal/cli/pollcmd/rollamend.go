@@ -27,6 +27,8 @@ type rollChange struct {
 	register     standingRegister
 	// columns is how a whole roll was read.
 	columns *roll.Columns
+	// report, if set, makes the view in place of the usual one.
+	report func(amendedView) (command.View, error)
 }
 
 // command calls describe, with the arguments after the roll's number, to fill in the edit once the register is open.
@@ -111,7 +113,14 @@ func (rc *rollChange) finish(ctx context.Context, s *command.Session, file strin
 			return command.WithHint(err, "the roll is changed, and no pass was written; mend that, or name another file with --credentials, and run the command again")
 		}
 	}
-	if err := s.Print(v); err != nil {
+	var view command.View = v
+	if rc.report != nil {
+		view, err = rc.report(v)
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.Print(view); err != nil {
 		return err
 	}
 	if err := command.OutlastReport(ctx); err != nil {
@@ -128,6 +137,9 @@ type amendedView struct {
 
 func (v amendedView) WriteText(w io.Writer) {
 	fmt.Fprintf(w, "Roll %d: %d joined, %d left, and %d got a new link in place of the old.\n", v.Roll, v.Joined, v.Left, v.Renewed)
+	if v.Updated > 0 {
+		fmt.Fprintf(w, "New details, and the same link: %s.\n", display.Count(v.Updated, "member"))
+	}
 	if v.File != "" {
 		fmt.Fprintf(w, "Wrote %s to %s. \"roll invite %d\" mails new links.\n", display.Count(v.Joined+v.Renewed, "pass"), v.File, v.Roll)
 	}
@@ -168,7 +180,10 @@ func updateRollCommand() *cobra.Command {
 		Use:   "update ROLL FILE",
 		Short: "Make a standing roll's members those of a file",
 		Long: `Make a standing roll's members those of a file. Those who are not in it leave. Newcomers,
-and those whose name, weight or group has changed, get new passes. All others keep theirs.`,
+and those whose name, weight or group has changed, get new passes. All others keep theirs.
+
+On a roll with member numbers, a new address gives a new pass too, and a new name does
+not, unless the member has no address. The file is read by the headings of the last one.`,
 	}
 	// Lets much of a roll change at once; there is no gain to measure. Off, because the wrong file would end
 	// everybody's link for good. Turn it on when a refusal's figure is what you expect (journal/standing-rolls.md).
@@ -181,7 +196,7 @@ func removeMembersCommand() *cobra.Command {
 	return rc.command(&cobra.Command{
 		Use:   "remove ROLL MEMBER...",
 		Short: "End members' links",
-		Long:  "End the links of members, named by address, or by name if they have none. Votes that they have cast stay counted.",
+		Long:  "End the links of members, named by member number or address, or by name if they have neither. Votes that they have cast stay counted.",
 		Args:  cobra.MinimumNArgs(2),
 	}, func(args []string) error {
 		rc.edit.Leave = args

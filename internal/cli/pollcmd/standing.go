@@ -64,8 +64,17 @@ var standingWords = map[rollchange.Obstacle]struct{ what, hint string }{
 	rollchange.BeingAmended:   {"a change to roll {roll} was cut short", "run that command again"},
 	rollchange.OtherFirstRoll: {"these are not the members that roll {roll} began with", "give the same members in the same order, with the same weights and groups"},
 	rollchange.WeightUnknown:  {"roll {roll}'s members have weights, and this file gives none", "name its column with --weight-column, or give --weight-column none for a weight of 1"},
-	rollchange.HasNumber:      {"{voter} is a member already, with another name, weight or group", `change those with "roll replace" or "roll update"`},
-	rollchange.NotListed:      {`"{voter}" is not a member of roll {roll}`, "give their address, or their name if they have none"},
+	rollchange.HasNumber:      {"{voter} is a member already, with another name, address, weight or group", `change those with "roll replace" or "roll update"`},
+	rollchange.NotListed:      {`"{voter}" is not a member of roll {roll}`, "give their member number or address, or their name if they have neither"},
+	rollchange.NeedsMemberNo:  obstacleWords[rollchange.NeedsMemberNo],
+	rollchange.HasNoMemberNos: obstacleWords[rollchange.HasNoMemberNos],
+	rollchange.NamesSeveral:   obstacleWords[rollchange.NamesSeveral],
+	rollchange.Renumbered:     obstacleWords[rollchange.Renumbered],
+	rollchange.HolderHasGiven: {"{voter} has given their own proxy, and so cannot hold one", "choose another holder, or withdraw that proxy first"},
+	rollchange.GiverHolds:     {"{voter} holds a proxy, which cannot be passed on", "withdraw that first"},
+	rollchange.HoldsEnough:    {"{voter} holds as many proxies as one member may, which is {count}", "choose another holder, or raise the --cap"},
+	rollchange.OtherPollOpen:  {"poll {count} is open, and the holder could vote in it for {voter}, who no longer could", "wait for its close, or give --open-polls-too if it is one of the meeting's"},
+	rollchange.ProxiesLapsed:  {"the meeting is over, and proxies are still held on roll {roll}", `"roll proxy {roll} --end" gives their givers new links; if it is not over, give that command a later --until`},
 	rollchange.AddressTaken:   {"{voter} is another member's address", ""},
 	rollchange.LeaversAddress: {"{voter} was another member's address", `"roll add" brings that member back`},
 	rollchange.InNoGroup:      {"{voter} is in none of the roll's groups", "those are fixed: {groups}"},
@@ -118,6 +127,9 @@ func (cr *creation) prepareOnRoll(ctx context.Context, s *command.Session, c *cl
 	cr.electorate = new(plan.Electorate)
 	if *cr.electorate, err = cr.standing.Electorate(ctx); err != nil {
 		return nil, cr.standing.explain(err)
+	}
+	if warning := cr.electorate.ProxyWarning(); warning != "" && !s.JSON {
+		s.Note("%s", warning)
 	}
 	return p.specBy(func() (*api.JobSpec, error) { return p.SpecOn(*cr.electorate) })
 }

@@ -145,9 +145,9 @@ func (c *Console) blankDraft() plan.Poll {
 }
 
 func (c *Console) importRoll(r call) (any, error) {
-	content, err := io.ReadAll(io.LimitReader(r.Body, maxRoll+1))
-	if err != nil || len(content) > maxRoll {
-		return nil, organiser.Problem("This file is too large. Save only the voters' sheet, as CSV.")
+	content, err := readRollFile(r)
+	if err != nil {
+		return nil, err
 	}
 	return nil, r.desk.Import(r.poll, r.URL.Query().Get("name"), content)
 }

@@ -103,17 +103,20 @@ func (o *Outbox) setTested(server post.Server, tested bool) error {
 	return o.changeMail(server, func(m *Mail) { m.Tested = tested })
 }
 
-// SendTest sends a poll's invitation, with the poll's public page in place of the links.
+// mostTests is how many of a roll's languages get a test message.
+const mostTests = 8
+
+// SendTest sends a poll's invitation in each of its voters' languages, with the poll's public page in place of the links.
 func (o *Outbox) SendTest(ctx context.Context, id, to string) error {
-	return o.sendTest(ctx, id, to, func(w store.Wording) store.Text { return w.Invitation })
+	return o.sendTest(ctx, id, to, store.KindInvitation)
 }
 
 // SendTestReminder is [Outbox.SendTest] for the other message.
 func (o *Outbox) SendTestReminder(ctx context.Context, id, to string) error {
-	return o.sendTest(ctx, id, to, func(w store.Wording) store.Text { return w.Reminder })
+	return o.sendTest(ctx, id, to, store.KindReminder)
 }
 
-func (o *Outbox) sendTest(ctx context.Context, id, to string, choose func(store.Wording) store.Text) error {
+func (o *Outbox) sendTest(ctx context.Context, id, to, kind string) error {
 	address, err := mail.ParseAddress(to)
 	if err != nil {
 		return problem.Problem("Give an address for the test message, such as your own.")
@@ -126,15 +129,29 @@ func (o *Outbox) sendTest(ctx context.Context, id, to string, choose func(store.
 	if err != nil {
 		return err
 	}
-	m := Fill(p, choose(p.Wording), roll.Voter{Name: address.Name, Email: address.Address}, p.Page(), p.Page())
-	m.ID, m.Subject = rand.Text(), "[Test] "+m.Subject
+	languages, err := o.db.Members.Languages(p)
+	if err != nil {
+		return err
+	}
+	if len(languages) == 0 { // as the poll has no voter yet
+		languages = []string{""}
+	}
 	connection, err := o.dialer.dial(ctx, o, settings.Server)
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
-	if err := connection.Send(ctx, m); err != nil {
-		return err
+	tester, isSent := store.Voter{Member: store.Member{Voter: roll.Voter{Name: address.Name, Email: address.Address}}}, map[string]bool{}
+	for _, language := range languages[:min(len(languages), mostTests)] {
+		text, in := TextFor(p, kind, language)
+		m := Fill(p, text, in, tester, p.Page(), p.Page())
+		if isSent[m.Body] {
+			continue
+		}
+		m.ID, m.Subject, isSent[m.Body] = rand.Text(), "[Test] "+m.Subject, true
+		if err := connection.Send(ctx, m); err != nil {
+			return err
+		}
 	}
 	return o.setTested(settings.Server, true)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/count"
+	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
@@ -17,6 +18,16 @@ type Electorate struct {
 	Decimals count.Decimals
 	// Present are those of them who are at a meeting, or represented there.
 	Present organising.Size
+	// Proxies is how many are held.
+	Proxies int
+}
+
+// ProxyWarning is for a new poll that may not be the meeting's. It is empty if no proxy is held.
+func (e Electorate) ProxyWarning() string {
+	if e.Proxies == 0 {
+		return ""
+	}
+	return fmt.Sprintf("Proxies are held for %s. Until the meeting ends, their holders vote for them in this poll too.", display.Count(e.Proxies, "member"))
 }
 
 // SpecOn is [Poll.Spec] for a standing roll.

@@ -7,11 +7,15 @@ import (
 
 // Columns is how a roll's first file was read, so that later files can be read alike. It goes by headings, since columns move.
 type Columns struct {
-	Email  string   `json:"email,omitempty"`
-	Name   string   `json:"name,omitempty"`
-	Weight string   `json:"weight,omitempty"`
-	Groups []string `json:"groups,omitempty"`
-	Unread []string `json:"unread,omitempty"`
+	Email    string   `json:"email,omitempty"`
+	Name     string   `json:"name,omitempty"`
+	Weight   string   `json:"weight,omitempty"`
+	Groups   []string `json:"groups,omitempty"`
+	Unread   []string `json:"unread,omitempty"`
+	Member   string   `json:"member,omitempty"`
+	Language string   `json:"language,omitempty"`
+	Surname  string   `json:"surname,omitempty"`
+	Postal   []string `json:"postal,omitempty"`
 	// RoundWeights is a number of significant digits, or 0.
 	RoundWeights uint8 `json:"round_weights,omitempty"`
 	// RoundDecimals is how many the weights were rounded to, if they were.
@@ -38,6 +42,10 @@ func (s *Sheet) Columns(layout Layout) Columns {
 	}
 	top := s.Rows[0]
 	c := Columns{Email: top.Cell(layout.Email), Name: top.Cell(layout.Name), Weight: top.Cell(layout.Weight)}
+	c.Member, c.Language, c.Surname = top.Cell(layout.Member), top.Cell(layout.Language), top.Cell(layout.Surname)
+	for _, column := range given(slices.Clone(layout.Postal)) {
+		c.Postal = append(c.Postal, top.Cell(column))
+	}
 	for _, column := range layout.Groups() {
 		c.Groups = append(c.Groups, top.Cell(column))
 	}
@@ -59,6 +67,17 @@ func (s *Sheet) Like(first Columns, choice Choice) Choice {
 	}
 	if choice.Group == "" && len(first.Groups) > 0 && !slices.ContainsFunc(first.Groups, lacks) {
 		choice.Group, choice.MoreGroups = first.Groups[0], first.Groups[1:]
+	}
+	// A later file that lacks one of these is refused by its heading. To read it without would erase what members have.
+	choice.Member, choice.Language, choice.Surname = cmp.Or(choice.Member, first.Member), cmp.Or(choice.Language, first.Language), cmp.Or(choice.Surname, first.Surname)
+	if choice.Postal == nil {
+		choice.Postal = first.Postal
+	}
+	if first.Member != "" {
+		choice.Email, choice.Name = cmp.Or(choice.Email, first.Email), cmp.Or(choice.Name, first.Name)
+	}
+	if first.Member != "" && first.Email+first.Name == "" {
+		choice.Name = cmp.Or(choice.Name, None)
 	}
 	fill := func(chosen *string, role, heading string) {
 		switch {

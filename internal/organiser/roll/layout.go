@@ -11,7 +11,7 @@ import (
 )
 
 // A Layout says what each column of a sheet is for. Columns are numbered from 1,
-// and 0 means that there is none. Any other column is ignored.
+// and 0 means that there is none. For the others, see [Sheet.Kept].
 type Layout struct {
 	// Header says that the first row holds headings, and not a voter.
 	Header bool `json:"header"`
@@ -21,6 +21,12 @@ type Layout struct {
 	Group  int  `json:"group,omitempty"`
 	// MoreGroups are the columns of further breakdowns.
 	MoreGroups []int `json:"more_groups,omitempty"`
+	// No heading gives a column one of these uses: only the organiser does. Postal has a column for each line.
+	Member   int   `json:"member,omitempty"`
+	Language int   `json:"language,omitempty"`
+	Postal   []int `json:"postal,omitempty"`
+	// Surname is for [Sheet.JoinNames].
+	Surname int `json:"surname,omitempty"`
 
 	// Decimals is how many the weights are read with. One that has more is refused, unless Round is set.
 	Decimals count.Decimals `json:"-"`
@@ -38,7 +44,7 @@ func (l Layout) Groups() []int { return given(append([]int{l.Group}, l.MoreGroup
 
 // Columns returns all that are read.
 func (l Layout) Columns() []int {
-	return append(given([]int{l.Email, l.Name, l.Weight}), l.Groups()...)
+	return append(given(append([]int{l.Email, l.Name, l.Weight, l.Member, l.Language, l.Surname}, l.Postal...)), l.Groups()...)
 }
 
 func given(columns []int) []int {
@@ -47,7 +53,7 @@ func given(columns []int) []int {
 
 // Uses reports whether a column is read.
 func (l Layout) Uses(column int) bool {
-	return slices.Contains([]int{l.Email, l.Name, l.Weight, l.Group}, column) || slices.Contains(l.MoreGroups, column)
+	return slices.Contains([]int{l.Email, l.Name, l.Weight, l.Group, l.Member, l.Language, l.Surname}, column) || slices.Contains(l.MoreGroups, column) || slices.Contains(l.Postal, column)
 }
 
 // None, in a [Choice], leaves out a column although its heading names it.
@@ -57,7 +63,8 @@ const None = "none"
 // number from 1, or [None]. One that is empty is left to the header.
 type Choice struct {
 	Email, Name, Weight, Group string
-	MoreGroups                 []string
+	Member, Language, Surname  string
+	MoreGroups, Postal         []string
 	// NoHeader says that the first row is a voter.
 	NoHeader bool
 }
@@ -123,30 +130,26 @@ func (s *Sheet) Layout(choice Choice) (Layout, error) {
 	if layout.Header {
 		headings = first.Cells
 	}
-	chosen := append([]string{choice.Email, choice.Name, choice.Weight, choice.Group}, choice.MoreGroups...)
+	uses := choice.uses(&layout)
 	if layout.Header && !slices.ContainsFunc(headings, func(heading string) bool {
-		return roleOf(heading) != "" || slices.ContainsFunc(chosen, func(c string) bool { return isHeading(c, heading) })
+		return roleOf(heading) != "" || slices.ContainsFunc(uses, func(u use) bool { return isHeading(u.chosen, heading) })
 	}) {
 		return layout, s.unclearTop()
 	}
 
 	var problems Problems
-	columns := []*int{&layout.Email, &layout.Name, &layout.Weight, &layout.Group}
-	layout.MoreGroups = append(layout.MoreGroups, make([]int, len(choice.MoreGroups))...)
-	for i := range layout.MoreGroups {
-		columns = append(columns, &layout.MoreGroups[i])
-	}
-	for i, column := range columns {
-		role := []string{"email", "name", "weight", "group"}[min(i, 3)]
-		switch found := findColumns(headings, role, chosen[i], len(first.Cells)); {
+	for _, u := range uses {
+		role := u.role
+		switch found := findColumns(headings, role, u.chosen, len(first.Cells)); {
+		case u.chosen == "" && len(found) == 1 && found[0] == layout.Surname: // as "Name" is beside "Vorname"
 		case len(found) > 1:
 			problems.add(first.Number, "rename one, or choose one by its number", "columns %d and %d could both be the %s", found[0], found[1], role)
 		case len(found) == 1 && layout.Uses(found[0]):
 			problems.add(first.Number, "choose another column for one of the two", "column %d has a use already, and cannot also be the %s", found[0], role)
 		case len(found) == 1:
-			*column = found[0]
-		case chosen[i] != "" && chosen[i] != None:
-			problems.add(first.Number, "choose a column by its heading, or by its number from 1", "there is no column %q for the %s", chosen[i], role)
+			*u.column = found[0]
+		case u.chosen != "" && u.chosen != None:
+			problems.add(first.Number, "choose a column by its heading, or by its number from 1", "there is no column %q for the %s", u.chosen, role)
 		}
 	}
 	if problems != nil {
@@ -155,10 +158,32 @@ func (s *Sheet) Layout(choice Choice) (Layout, error) {
 	if !layout.Header && choice.Email == "" && s.isBareList() {
 		layout.Email = slices.IndexFunc(first.Cells, isFilled) + 1
 	}
-	if layout.Email == 0 && layout.Name == 0 {
+	if layout.Email == 0 && layout.Name == 0 && (layout.Member == 0 || choice.Name != None) {
 		return layout, refuse(first.Number, nameColumns, "nothing says which column has the addresses or the names")
 	}
+	if layout.Name == 0 {
+		layout.Name, layout.Surname = layout.Surname, 0
+	}
 	return layout, nil
+}
+
+// A use is one that a column can be put to, with what was chosen for it, and where a layout has it.
+type use struct {
+	role, chosen string
+	column       *int
+}
+
+func (c Choice) uses(l *Layout) []use {
+	uses := []use{{"surname", c.Surname, &l.Surname}, {"email", c.Email, &l.Email}, {"name", c.Name, &l.Name}, {"weight", c.Weight, &l.Weight}, {"group", c.Group, &l.Group}}
+	several := func(role string, chosen []string, columns *[]int) {
+		*columns = append(*columns, make([]int, len(chosen))...)
+		for i := range chosen {
+			uses = append(uses, use{role, chosen[i], &(*columns)[i]})
+		}
+	}
+	several("group", c.MoreGroups, &l.MoreGroups)
+	several("postal address", c.Postal, &l.Postal)
+	return append(uses, use{"member number", c.Member, &l.Member}, use{"language", c.Language, &l.Language})
 }
 
 // isHeading reports whether a choice names a heading. A number never does: it

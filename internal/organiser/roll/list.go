@@ -54,7 +54,7 @@ func NewList(parts Parts, decided Decisions) (*List, error) {
 	err := parts(func(voters Roll, form Form) error {
 		l.Size, l.Breakdowns, l.Decimals = l.Size+len(voters), form.Breakdowns, max(l.Decimals, form.Decimals)
 		for _, v := range voters {
-			key := v.Key()
+			key := v.Identity()
 			keys = append(keys, maphash.String(seed, v.Inbox()))
 			fmt.Fprintln(checksum, len(key), key, v.Weight, form.Decimals, v.Group)
 			if !isSeen[v.Group] {
@@ -99,7 +99,7 @@ func (l *List) checkRepeats(seed maphash.Seed, keys []uint64, decided Decisions)
 		if !suspect[maphash.String(seed, v.Inbox())] {
 			return nil
 		}
-		if r.checkIdentity(v); r.problems == nil && !decided.DifferentPeople {
+		if r.checkIdentity(v); r.problems == nil && v.MemberNo == "" && !decided.DifferentPeople {
 			seen.check(v, &r.problems)
 		}
 		if r.problems != nil {

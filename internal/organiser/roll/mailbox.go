@@ -44,9 +44,9 @@ func splitAddress(address string) (account, tag, domain string) {
 	return account, tag, domain
 }
 
-// Inbox is the same for voters whose mail probably arrives in one place. For one with no address, it is their key.
+// Inbox is the same for voters whose mail probably arrives in one place. For one with a member number or no address, it is their key.
 func (v Voter) Inbox() string {
-	if v.Email == "" {
+	if v.Email == "" || v.MemberNo != "" {
 		return v.looseKey()
 	}
 	account, _, domain := splitAddress(v.looseKey())

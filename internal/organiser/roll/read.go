@@ -35,7 +35,7 @@ func (s *Sheet) Read(layout Layout) (Roll, error) {
 	if len(rows) == 0 {
 		return nil, refuse(0, "list one voter in each row", "it has no voters")
 	}
-	r := reading{sheet: s, layout: layout, rowOf: map[string]int{}, groups: map[string]bool{}, placeOf: map[string]int{}}
+	r := reading{sheet: s, layout: layout, rowOf: map[string]int{}, groups: map[string]bool{}, placeOf: map[string]int{}, languages: map[string]string{}, kept: s.Kept(layout)}
 	r.ragged = slices.ContainsFunc(rows, func(row Row) bool { return len(row.Cells) != len(rows[0].Cells) })
 	r.shortest = len(slices.MinFunc(rows, func(a, b Row) int { return len(a.Cells) - len(b.Cells) }).Cells)
 	r.voters = make(Roll, 0, len(rows))
@@ -43,6 +43,9 @@ func (s *Sheet) Read(layout Layout) (Roll, error) {
 		r.take(row)
 		if len(r.problems) > maxProblems {
 			return nil, refuse(0, "see that the right columns are chosen", "it has over %d problems, and the first is in %s", maxProblems, r.problems[0])
+		}
+		if r.profiles > maxProfiles {
+			return nil, errTooLarge
 		}
 		if len(r.groups) > maxGroups {
 			return nil, refuse(0, "see that the right column is chosen for the group", "it has over %d groups", maxGroups)
@@ -69,13 +72,17 @@ type reading struct {
 	groups   map[string]bool
 	voters   Roll
 	placeOf  map[string]int // among the voters, if weights are added up
+
+	kept      []int             // the columns for each profile
+	profiles  int               // their bytes so far
+	languages map[string]string // the tag of each cell
 }
 
-// take adds a row's voter, or else its weight to the voter who has its address.
+// take adds a row's voter, or else its weight to the voter who has its number or address.
 func (r *reading) take(row Row) {
 	earlier := len(r.problems)
 	v := r.voter(row)
-	if len(r.problems) == earlier && r.layout.addsUp() && v.Email != "" {
+	if len(r.problems) == earlier && r.layout.addsUp() && v.Email+v.MemberNo != "" {
 		if place, repeated := r.placeOf[v.looseKey()]; repeated {
 			r.addUp(&r.voters[place], v)
 			return
@@ -88,9 +95,9 @@ func (r *reading) take(row Row) {
 func (r *reading) addUp(first *Voter, v Voter) {
 	switch {
 	case groupKey(v.Group) != groupKey(first.Group):
-		r.problems.add(v.Row, "give the rows one group, or an address each", "its weight cannot be added to that of row %d, which has the same address and another group", first.Row)
+		r.problems.add(v.Row, "give the rows one group, or an address each", "its weight cannot be added to that of row %d, which has the same address or number, and another group", first.Row)
 	case first.Weight+v.Weight > MaxWeight:
-		r.problems.add(v.Row, "divide all the weights by 10 or 100", "the weights of %s add up to more than the limit of %s", v.Email, count.Format(uint64(MaxWeight), r.layout.Decimals))
+		r.problems.add(v.Row, "divide all the weights by 10 or 100", "the weights of %s add up to more than the limit of %s", v.Label(), count.Format(uint64(MaxWeight), r.layout.Decimals))
 	default:
 		first.Weight += v.Weight
 	}
@@ -98,6 +105,7 @@ func (r *reading) addUp(first *Voter, v Voter) {
 
 func (r *reading) voter(row Row) Voter {
 	v := Voter{Row: row.Number, Name: row.Cell(r.layout.Name), Email: row.Cell(r.layout.Email), Weight: r.layout.Decimals.One()}
+	v.MemberNo = r.memberNo(row)
 	width := len(r.sheet.Rows[0].Cells)
 	if len(row.Cells) > width && r.mayHaveShifted(row, width) {
 		r.problems.add(v.Row, "give every column a heading, and put quotes around a cell that holds the separator",
@@ -112,7 +120,9 @@ func (r *reading) voter(row Row) Voter {
 		return v
 	}
 	earlier := len(r.problems)
-	r.checkIdentity(v)
+	if r.layout.Member == 0 || r.checkNumber(v) {
+		r.checkIdentity(v)
+	}
 	if r.layout.Weight != 0 {
 		v.Weight = r.weight(row)
 	}
@@ -121,7 +131,7 @@ func (r *reading) voter(row Row) Voter {
 	} else {
 		r.above = min(r.above+v.Weight, math.MaxInt64)
 	}
-	v.Group = r.cell(row)
+	v.Group, v.Profile = r.cell(row), r.profile(row)
 	if len(r.problems) > earlier && r.rowOf[v.looseKey()] == v.Row {
 		delete(r.rowOf, v.looseKey()) // a bad row may be left out, so a later one is no repeat of it
 	}
@@ -158,12 +168,19 @@ func (r *reading) maySplitWeight(row Row) bool {
 
 // Checked returns a voter as it would be read from a row of a roll, or its [Problems].
 func (v Voter) Checked() (Voter, error) {
-	sheet := NewSheet([][]string{{v.Email, v.Name, strconv.FormatUint(v.Weight, 10), v.Group}})
-	read, err := sheet.Read(Layout{Email: 1, Name: 2, Weight: 3, Group: 4})
+	cells := []string{v.Email, v.Name, strconv.FormatUint(v.Weight, 10), v.Group, v.Language, v.MemberNo}
+	layout := Layout{Email: 1, Name: 2, Weight: 3, Group: 4, Language: 5}
+	if v.MemberNo != "" {
+		layout.Member = 6
+	}
+	for line := range strings.Lines(v.Postal) {
+		cells, layout.Postal = append(cells, line), append(layout.Postal, len(cells)+1)
+	}
+	read, err := NewSheet([][]string{cells}).Read(layout)
 	if err != nil {
 		return v, err
 	}
-	read[0].Row = v.Row
+	read[0].Row, read[0].Other = v.Row, v.Other
 	return read[0], nil
 }
 
@@ -177,24 +194,26 @@ func (r *reading) checkIdentity(v Voter) {
 	switch {
 	case v.Key() == "":
 		r.problems.add(v.Row, "fill it in, or delete the row", "it has no address and no name")
-	case v.Email == "" && !strings.ContainsFunc(v.Name, func(c rune) bool { return unicode.In(c, unicode.L, unicode.N, unicode.So) }):
+	case v.Email+v.MemberNo == "" && !strings.ContainsFunc(v.Name, func(c rune) bool { return unicode.In(c, unicode.L, unicode.N, unicode.So) }):
 		r.problems.add(v.Row, "fill it in, or delete the row", "it has no address, and %q is no name", v.Name)
-	case roleOf(v.Label()) != "", v.Email == "" && r.layout.Header && fold(v.Name) == fold(r.sheet.Rows[0].Cell(r.layout.Name)):
+	case roleOf(v.Label()) != "", v.Email+v.MemberNo == "" && r.layout.Header && fold(v.Name) == fold(r.sheet.Rows[0].Cell(r.layout.Name)):
 		r.problems.add(v.Row, "delete the row", "%q looks like a heading", v.Label())
 	case v.Email != "" && !isAddress(v.Email):
 		r.problems.add(v.Row, "write one address, such as ann@example.org, and nothing else", "%q is not an email address", v.Email)
 	case r.sheet.Encoding == Windows1252 && strings.ContainsFunc(v.Email, func(c rune) bool { return c > unicode.MaxASCII }):
 		r.problems.add(v.Row, saveAsCSV, "the file is not Unicode, so the letters of %q are a guess", v.Email)
+	case v.MemberNo != "":
+		r.takeNumber(v)
 	case repeated && v.Email != "" && r.layout.addsUp():
 	case repeated && v.Email != "":
-		fix := "delete one of the rows, or give each voter an address of their own"
+		fix := "delete one of the rows, or give each voter an address of their own, or name a column of member numbers, as with --member-column"
 		if r.layout.Weight != 0 {
 			fix = "if one voter has several holdings, add their weights up, as with --add-up-weights; or else " + fix
 		}
 		r.problems.add(v.Row, fix, "%s is also in row %d", v.Email, earlier)
 		r.problems[len(r.problems)-1].Repeat = true
 	case repeated:
-		r.problems.add(v.Row, "delete one of the rows, or tell the two apart by name or address", "%q is also in row %d", v.Name, earlier)
+		r.problems.add(v.Row, "delete one of the rows, or tell the two apart by name or address, or name a column of member numbers, as with --member-column", "%q is also in row %d", v.Name, earlier)
 	default:
 		r.rowOf[v.looseKey()] = v.Row
 	}

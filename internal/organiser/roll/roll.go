@@ -8,6 +8,7 @@
 package roll
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -21,7 +22,7 @@ import (
 // MaxWeight is the most that one voter can weigh.
 const MaxWeight = 1 << 50
 
-// A Voter is one row of a roll. The network never sees the name or the address.
+// A Voter is one row of a roll. The network sees only their weight and group.
 type Voter struct {
 	// Row is numbered from 1, as a spreadsheet shows it.
 	Row   int    `json:"row,omitempty"`
@@ -30,19 +31,44 @@ type Voter struct {
 	// Weight and Group are as the roll's [Form] says.
 	Weight uint64 `json:"weight"`
 	Group  string `json:"group,omitempty"`
+	// MemberNo is the organisation's own number for them, as it was written. All of a roll's voters have one, or none has.
+	MemberNo string `json:"member_no,omitempty"`
+	Profile
 }
 
-// Key is the same for two voters that may be one person: it comes from the
-// address or, failing that, the name. It is empty for a voter with neither.
-func (v Voter) Key() string { return fold(v.Label()) }
-
-// Label is the address, or the name of a voter who has none.
-func (v Voter) Label() string {
-	if v.Email != "" {
-		return v.Email
+// Key is the same for two voters that may be one person. It comes from the member number,
+// or on a roll that has none, is their [Voter.Contact].
+func (v Voter) Key() string {
+	if v.MemberNo != "" {
+		return numberKey(v.MemberNo)
 	}
-	return v.Name
+	return v.Contact()
 }
+
+// Contact is where their link goes: to their address or, failing that, their name. It is empty for a voter with neither.
+func (v Voter) Contact() string { return fold(cmp.Or(v.Email, v.Name)) }
+
+// Identity has both the key and the contact. A link must not outlast a change to either.
+func (v Voter) Identity() string {
+	if v.MemberNo != "" {
+		return v.Key() + "\n" + v.Contact()
+	}
+	return v.Key()
+}
+
+// Who is how an organiser names them in a request.
+func (v Voter) Who() string { return cmp.Or(v.MemberNo, v.Email, v.Name) }
+
+// Label tells a person who they are.
+func (v Voter) Label() string {
+	if v.MemberNo != "" {
+		return fmt.Sprintf("%s (%s)", cmp.Or(v.Name, v.Email, "member"), v.MemberNo)
+	}
+	return v.Who()
+}
+
+// Salutation is what their own page and letter call them.
+func (v Voter) Salutation() string { return cmp.Or(v.Name, v.Email, v.MemberNo) }
 
 // Likeness is the same for names that differ only in case, accents, punctuation or the order of their words.
 func (v Voter) Likeness() string {

@@ -100,10 +100,18 @@ func (c Census) holder(serial uint32) (Member, bool) {
 func ByNumber(serial uint32) string { return fmt.Sprint("#", serial) }
 
 // find returns the number of a voter who is named by number, address or name.
-// Where members are named with numbers it refuses to guess; "#2" is always a voter number.
+// Where members are named with numbers it refuses to guess; "#2" is always a voter number, and on a roll with member numbers "2" never is.
 func (c Census) find(who string) (uint32, error) {
 	named := roll.Voter{Name: who}
 	digits, onlyNumber := strings.CutPrefix(who, "#")
+	if !onlyNumber && slices.ContainsFunc(c.holders, func(v Member) bool { return v.MemberNo != "" }) {
+		members := directoryFor([]string{who})
+		for _, v := range c.holders {
+			members.see(v)
+		}
+		v, err := members.find(who)
+		return v.Serial, err
+	}
 	if number, err := strconv.ParseUint(digits, 10, 32); err == nil {
 		namesake := slices.IndexFunc(c.holders, func(v Member) bool { return v.Name == who })
 		if onlyNumber || namesake < 0 || c.holders[namesake].Serial == uint32(number) {

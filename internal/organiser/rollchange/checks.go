@@ -37,6 +37,9 @@ func (d *draft) checkGroups() error {
 
 // checkNewcomers doubts any who may have a link already, or who may have voted in an open poll with one that has ended.
 func (d *draft) checkNewcomers() error {
+	if d.isNumbered || (len(d.Join) > 0 && d.Join[0].MemberNo != "") {
+		return d.checkNotRenumbered()
+	}
 	var newcomers roll.Roll
 	isBack := map[uint32]bool{}
 	for _, c := range d.changes {

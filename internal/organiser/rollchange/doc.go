@@ -13,6 +13,7 @@
 //
 // They differ in what the ledger keeps of the list, and so in how an old copy of the store finds that it is old.
 // own.go and census.go have that for a poll's own roll, and standing.go for the other kind.
+// numbers.go has what member numbers make simpler, and proxies.go who holds whose link.
 // v2.go has the polls that version 2 made, in which a new link takes a new number.
 //
 // A new kind of change is a field of the request and a step in edit.go. A new rule is a function in checks.go.

@@ -16,6 +16,13 @@ type draft struct {
 	// listed has, by key, the members whom the request names. Absent are those whom a whole roll leaves out.
 	listed map[string]Member
 	absent []Member
+	// directory has those whom it names in any other way than in Join.
+	directory directory
+	// isNumbered says that the members have member numbers. HasMembers is false only of a poll that began with none.
+	isNumbered, hasMembers bool
+	twins                  twins
+	// givers are all whose proxy is held.
+	givers []Member
 	// elsewhere has the keys of those who have a link from another copy of the store, under a number that is not known.
 	elsewhere map[string]bool
 	// doubted are those whose link another copy of the store has changed.
@@ -29,8 +36,8 @@ type draft struct {
 	// movers is how many of the first changes take a member to other contests. They must not have voted in the guarded polls.
 	movers  int
 	guarded []uint64
-	// named is as in an [Amendment].
-	named []Member
+	// named and corrected are as in an [Amendment].
+	named, corrected []Member
 	// remakes says that the changes are to take the place of ones that this store has missed.
 	remakes bool
 }
@@ -46,13 +53,15 @@ func (c memberChange) joins() bool { return c.before == nil || c.before.Weight =
 func (c memberChange) leaves() bool { return c.after.Weight == 0 && !c.joins() }
 
 // isSuccession reports whether an address passes to another person. It cannot tell a successor from a corrected name.
-func (c memberChange) isSuccession() bool {
+func (c memberChange) isSuccession() bool { return c.after.MemberNo == "" && c.hasOtherName() }
+
+func (c memberChange) hasOtherName() bool {
 	return c.before != nil && c.before.Name != "" && c.before.Name != c.after.Name && c.before.Likeness() != c.after.Likeness()
 }
 
 // newDraft keeps only the members that the request concerns.
 func newDraft(r Roll, request Request) *draft {
-	d := &draft{Roll: r, Request: request, listed: map[string]Member{}, elsewhere: map[string]bool{}}
+	d := &draft{Roll: r, Request: request, listed: map[string]Member{}, elsewhere: map[string]bool{}, directory: directoryFor(request.names()), twins: twinsOf(request.Join)}
 	if r.Standing != nil {
 		d.heads, d.suspects = NewHeadcount(r.Registrar, r.Job.Spec().GetBreakdowns()), newSuspects(request.Join, r.Standing.Former)
 	} else {
@@ -60,13 +69,22 @@ func newDraft(r Roll, request Request) *draft {
 	}
 	isNamed, inbox := request.keys(), request.Renew.inbox()
 	count := func(v Member) {
+		d.isNumbered, d.hasMembers = d.isNumbered || v.MemberNo != "", d.hasMembers || v.Key() != ""
 		if d.heads.Add(v); inbox != "" && v.Weight > 0 && v.Inbox() == inbox {
 			d.sharers = append(d.sharers, v)
 		}
 	}
 	for v := range r.Members {
 		count(v)
-		switch key := v.Key(); {
+		d.directory.see(v)
+		key := v.Key()
+		if !isNamed[key] && (v.Weight > 0 || len(r.Open) > 0) {
+			d.twins.see(v)
+		}
+		if v.Proxy.Given {
+			d.givers = append(d.givers, v)
+		}
+		switch {
 		case isNamed[key], v.Email == "" && request.Renew != nil && request.Renew.DropsEmail: // whose name may then be another's key
 			d.listed[key] = v
 		case request.IsWhole:
@@ -90,18 +108,27 @@ func newDraft(r Roll, request Request) *draft {
 	return d
 }
 
-// keys has those of all whom it names.
+// names returns how it names members, but for those in Join.
+func (r Request) names() []string {
+	names := slices.Clone(r.Leave)
+	if r.Renew != nil {
+		names = append(names, r.Renew.Who)
+	}
+	if r.Delegate != nil {
+		names = append(names, r.Delegate.Giver, r.Delegate.Holder)
+	}
+	return names
+}
+
+// keys has those of its list, and of any new address.
 func (r Request) keys() map[string]bool {
 	keys := map[string]bool{}
 	for _, v := range r.Join {
 		keys[v.Key()] = true
 	}
-	for _, who := range r.Leave {
-		keys[keyOf(who)] = true
-	}
 	if r.Renew != nil {
 		email, _ := checkedAddress(r.Renew.Email) // a bad one is refused later
-		keys[keyOf(r.Renew.Who)], keys[keyOf(email)] = true, true
+		keys[keyOf(email)] = true
 	}
 	return keys
 }

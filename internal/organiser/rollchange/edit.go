@@ -37,9 +37,9 @@ func placed(v roll.Voter, spec *api.JobSpec) (roll.Voter, error) {
 
 func (d *draft) leave() error {
 	for _, who := range d.Leave {
-		v, isListed := d.listed[keyOf(who)]
-		if !isListed {
-			return Error{Obstacle: NotListed, Voter: roll.Voter{Name: who}}
+		v, err := d.directory.find(who)
+		if err != nil {
+			return err
 		}
 		if !slices.Contains(d.absent, v) {
 			d.absent = append(d.absent, v)
@@ -61,7 +61,7 @@ func (d *draft) renew(before Member) (err error) {
 		return Error{Obstacle: NotListed, Voter: roll.Voter{Name: r.Who}}
 	}
 	switch v.Weight = cmp.Or(r.Weight, v.Weight); {
-	case r.DropsEmail && v.Name == "" && v.Email != "":
+	case r.DropsEmail && v.Name+v.MemberNo == "" && v.Email != "":
 		err = problem.Problem("This member has no name, and so needs an address.")
 	case r.DropsEmail:
 		v.Email = ""
@@ -99,14 +99,22 @@ func (d *draft) rejoin() (newcomers roll.Roll, _ error) {
 			return nil, err
 		case !isListed:
 			newcomers = append(newcomers, v)
+		case d.isNumbered:
+			if err := d.rejoinByNumber(before, v); err != nil {
+				return nil, err
+			}
 		case d.IsWhole && v.Name != "" && before.Name == "" && d.heads.crowdOf(before.Voter) == d.heads.crowdOf(v):
 			before.Name = v.Name
 			d.named = append(d.named, before)
+			d.correct(before, before.Name, v.Profile)
 		case d.IsWhole && v.Name != "" && keyOf(v.Name) != keyOf(before.Name): // the address may have passed to a successor
 			d.reissue(before, v)
 		case before.Weight > 0 && (d.AreNew || (v.Name != "" && before.Name != "" && v.Likeness() != before.Likeness())):
 			return nil, Error{Obstacle: HasNumber, Voter: v, Number: before.Serial}
 		case d.heads.crowdOf(before.Voter) == d.heads.crowdOf(v):
+			if d.IsWhole {
+				d.correct(before, before.Name, v.Profile)
+			}
 		case before.Weight == 0, d.IsWhole:
 			v.Name = cmp.Or(v.Name, before.Name)
 			d.reissue(before, v)

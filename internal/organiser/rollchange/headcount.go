@@ -85,14 +85,18 @@ func (h *Headcount) count(v Member, change int) {
 	if h.mac == nil {
 		return
 	}
-	key := v.Key()
+	key := v.Identity()
 	h.numbers, h.buffer = max(h.numbers, v.ID+1), append(h.buffer[:0], 'm')
 	for _, number := range []uint64{uint64(v.ID), v.Weight, uint64(len(key))} {
 		h.buffer = binary.AppendUvarint(h.buffer, number)
 	}
 	h.buffer = append(append(h.buffer, key...), crowd.Group...)
 	h.toggle(&h.sum)
-	if v.Email != "" && v.Name != "" {
+	if v.Proxy.Given { // or an old copy of the store would take the link up, and send it to its giver
+		h.buffer = binary.AppendUvarint(binary.AppendUvarint(append(h.buffer[:0], 'p'), uint64(v.ID)), uint64(v.Proxy.Holder))
+		h.toggle(&h.sum)
+	}
+	if v.Email != "" && v.Name != "" && v.MemberNo == "" {
 		h.buffer = append(binary.AppendUvarint(append(h.buffer[:0], 'n'), uint64(v.ID)), keyOf(v.Name)...)
 		h.toggle(&h.names)
 	}
@@ -111,7 +115,7 @@ func (h *Headcount) clone() *Headcount {
 	return &other
 }
 
-// Digest is that of a new roll. It covers who has which place, weight and group, and no generation.
+// Digest is that of a new roll. It covers who has which place, address, weight, group and proxy, and no generation.
 // It is keyed, so nobody else can test a guess at the list, or make two alike.
 func (h *Headcount) Digest() []byte {
 	h.mac.Reset()

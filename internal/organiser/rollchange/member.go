@@ -19,6 +19,8 @@ type Member struct {
 	Serial uint32 `json:"number"`
 	// Generation is how often their link has been replaced.
 	Generation uint32 `json:"generation,omitempty"`
+	// Proxy says whose hands their present link is in. Only a standing roll has any.
+	Proxy Proxy `json:"proxy,omitzero"`
 	roll.Voter
 }
 

@@ -23,6 +23,9 @@ func newSuspects(list roll.Roll, former FormerKeys) *suspects {
 		heldBy[loose] = append(heldBy[loose], id)
 	}
 	for _, v := range list {
+		if v.MemberNo != "" {
+			break
+		}
 		key := v.Key()
 		s.isListed[key] = true
 		signs, aliases := v.Signs()

@@ -46,6 +46,10 @@ const (
 	OtherList
 	NumberWithdrawn
 	NumbersUnseen
+	NeedsMemberNo
+	HasNoMemberNos
+	NamesSeveral
+	Renumbered
 
 	// From here on, the obstacles are those of a standing roll.
 	StaleRoll
@@ -62,6 +66,11 @@ const (
 	MovesAVoter
 	MovesTooLate
 	MovesTooMany
+	HolderHasGiven
+	GiverHolds
+	HoldsEnough
+	OtherPollOpen
+	ProxiesLapsed
 )
 
 const tickDifferent = "tick “This is a different person”."
@@ -117,6 +126,15 @@ var obstacleWords = map[Obstacle]string{
 	RemakeMustWait:  "This copy of the roll is out of date, and cannot be remade while poll {count} is open.",
 	RemakeEndsLinks: "This copy of the roll is out of date, and to remake it would end {count} links.",
 	NumbersUnseen:   "Voter numbers from {number} on may have been given out elsewhere, and {voter} may have one of them.",
+	NeedsMemberNo:   "This roll goes by member numbers, and {voter} has none.",
+	HasNoMemberNos:  "This roll was made without member numbers, and cannot be given them. Make a new roll from this file.",
+	NamesSeveral:    "Several members have “{voter}”. Give a member number.",
+	Renumbered:      "{voter} is in this list under another number, with the same name and address. If a spreadsheet has changed the number, mend it. If they are to vote under both, " + tickDifferent,
+	HolderHasGiven:  "{voter} has given their own proxy, and so cannot hold one.",
+	GiverHolds:      "{voter} holds a proxy, which cannot be passed on. Withdraw that first.",
+	HoldsEnough:     "{voter} holds as many proxies as one member may, which is {count}.",
+	OtherPollOpen:   "Poll {count} is open, and is not one of the meeting's motions. The holder could vote in it for {voter}, who no longer could. To accept that, tick “In other open polls too”.",
+	ProxiesLapsed:   "The meeting is over, and its proxies are still held. End them under Proxies.",
 	NothingToRecall: "This console knows of that link already. Open “Add a voter” again.",
 }
 

@@ -94,6 +94,7 @@ func withoutEscapes(voters roll.Roll) roll.Roll {
 	plain := slices.Clone(voters)
 	for i, v := range plain {
 		plain[i].Name, plain[i].Email, plain[i].Group = roll.UnescapeFormula(v.Name), roll.UnescapeFormula(v.Email), roll.UnescapeFormula(v.Group)
+		plain[i].MemberNo = roll.UnescapeFormula(v.MemberNo)
 	}
 	return plain
 }

@@ -20,7 +20,7 @@ const ErrNotStanding = problem.Problem("That can be done only on a standing roll
 
 func (c Census) plan(request Request) (*Issuing, error) {
 	switch r := request.Renew; {
-	case request.IsWhole, len(request.Leave) > 0, r != nil && (r.Group != "" || r.Weight != 0 || len(request.Join) > 0):
+	case request.IsWhole, request.Delegate != nil, len(request.Leave) > 0, r != nil && (r.Group != "" || r.Weight != 0 || len(request.Join) > 0):
 		return nil, ErrNotStanding
 	case r != nil:
 		return c.planReplacement(request)
@@ -76,7 +76,7 @@ func (c Census) renew(holder Member, request Request) (Member, error) {
 		return Member{}, err
 	}
 	renewed := d.changes[0].after
-	if renewed.Key() == holder.Key() {
+	if renewed.Identity() == holder.Identity() {
 		return renewed, nil
 	}
 	_, err := d.check()
@@ -105,7 +105,7 @@ func (c Census) planAddition(request Request) (*Issuing, error) {
 		u.Serials = c.Origin.Serials(int(c.firstSize()))
 	}
 	d := c.draft(request)
-	if err := d.checkNotListed(u.Members()); err != nil {
+	if err := cmp.Or(d.checkNumbering(), d.checkNotListed(u.Members())); err != nil {
 		return nil, err
 	}
 	newcomers, err := c.keepHolders(u, request)
@@ -202,7 +202,7 @@ func (c Census) keepHolders(u *Issuing, request Request) (newcomers []Member, er
 
 // contradicts compares only what was stated.
 func (r Request) contradicts(v, had roll.Voter) bool {
-	return (v.Key() != "" && had.Key() != "" && v.Key() != had.Key()) ||
+	return (v.Key() != "" && had.Key() != "" && v.Identity() != had.Identity()) ||
 		(!r.NoWeights && v.Weight != had.Weight) ||
 		(!r.NoGroups && v.Group != had.Group)
 }
@@ -250,7 +250,7 @@ func (s *State) DigestOf(registrar ed25519.PrivateKey, holders []Member) []byte 
 	mac := hmac.New(sha256.New, registrar.Seed())
 	fmt.Fprintln(mac, "quorumglass/v3/list")
 	for _, v := range slices.SortedFunc(slices.Values(holders), func(a, b Member) int { return cmp.Compare(a.Serial, b.Serial) }) {
-		fmt.Fprintf(mac, "%d %q %d %q\n", v.Serial, v.Key(), v.Weight, v.Group)
+		fmt.Fprintf(mac, "%d %q %d %q\n", v.Serial, v.Identity(), v.Weight, v.Group)
 	}
 	for _, v := range s.Recalled {
 		fmt.Fprintf(mac, "%q\n", v.Key())

@@ -30,7 +30,7 @@ func (c Census) Recall(voters roll.Roll) error {
 		d.elsewhere[v.Key()] = true
 	}
 	recalled := Numbered(voters, c.next(), nil)
-	if err := d.checkNotListed(recalled); err != nil {
+	if err := cmp.Or(d.checkNumbering(), d.checkNotListed(recalled)); err != nil {
 		return err
 	}
 	d.admit(recalled) // their groups need not be stated, since they get no pass here

@@ -11,7 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
-// A Request is what an organiser asks of a roll. Members are named by address, or by name if they have none.
+// A Request is what an organiser asks of a roll. Members are named by [roll.Voter.Who].
 // On a standing roll, what is so already is passed over, so only a renewal does anything when it is asked for again.
 //
 // A command knows its own unfinished change by a digest of this as JSON, so a new field must be left out of that while it is zero.
@@ -20,6 +20,8 @@ type Request struct {
 	// Leave is only for a standing roll, and so is IsWhole.
 	Leave []string
 	Renew *Renewal
+	// Delegate is only for a standing roll too, and comes with no other change.
+	Delegate *Delegation `json:",omitempty"`
 	// IsWhole says that Join is the whole roll. Members then get its weights and groups, and all others leave.
 	IsWhole bool
 	// NoWeights and NoGroups say that those of Join were not stated, and are only defaults.
@@ -98,6 +100,8 @@ type OpenPoll struct {
 	Shifts map[uint32]Shift
 	// Predecessors have had their places taken by others since the launch.
 	Predecessors []Member
+	// InMeeting says that a chair has put it to a meeting.
+	InMeeting bool
 	// LacksTurnout says that some who have voted are not known to have.
 	LacksTurnout bool
 }

@@ -19,6 +19,10 @@ type Amendment struct {
 	Steps   []Step   `json:"steps,omitempty"`
 	// Named are members who had no name, and get one. They keep their links.
 	Named []Member `json:"named,omitempty"`
+	// Corrected keep their links too, and the ledger is told nothing of them.
+	Corrected []Member `json:"corrected_members,omitempty"`
+	// ProxiesEndMs, if set, becomes the roll's.
+	ProxiesEndMs int64 `json:"proxies_end_ms,omitempty"`
 	// Predecessors are those whose places pass to others.
 	Predecessors []Member `json:"predecessors,omitempty"`
 	// Admitted is what the open polls' will be, by their ids.
@@ -39,6 +43,8 @@ type Tally struct {
 	Joined  int `json:"joined"`
 	Left    int `json:"left"`
 	Renewed int `json:"renewed"`
+	// Updated counts those who keep their link, with another name or profile.
+	Updated int `json:"updated,omitempty"`
 }
 
 // A Step is one write, for the members up to End. It has no Change if another copy of the store has made that.
@@ -79,11 +85,15 @@ func (d *draft) planStanding() (a *Amendment, err error) {
 }
 
 func (d *draft) editStanding() error {
-	if err := d.leave(); err != nil {
+	if err := cmp.Or(d.checkNumbering(), d.leave(), d.delegate()); err != nil {
 		return err
 	}
 	if d.Renew != nil {
-		if err := d.renew(d.listed[keyOf(d.Renew.Who)]); err != nil {
+		member, err := d.directory.find(d.Renew.Who)
+		if err == nil {
+			err = d.renew(member)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -99,13 +109,17 @@ func (d *draft) editStanding() error {
 	if int(d.heads.numbers)+len(newcomers) > records.MaxRollSize {
 		return problem.Newf("A roll can have had at most %d members.", records.MaxRollSize)
 	}
+	d.followHolders()
 	d.admit(Numbered(newcomers, d.heads.numbers, nil))
 	return nil
 }
 
 // amendment takes a headcount through the changes, and notes its digest after as many as one write can hold.
 func (d *draft) amendment() (*Amendment, *Headcount) {
-	a, heads := &Amendment{Tally: d.tally(), Named: d.named, Remakes: d.remakes}, d.heads.clone()
+	a, heads := &Amendment{Tally: d.tally(), Named: d.named, Corrected: d.corrected, Remakes: d.remakes}, d.heads.clone()
+	if a.Updated = len(d.corrected); d.Delegate != nil {
+		a.ProxiesEndMs = d.Delegate.EndsMs
+	}
 	addStep := func() {
 		change := &Change{Follows: d.Ledger.Revision + uint64(len(a.Steps)), Size: max(heads.numbers, d.Ledger.Size), Digest: heads.namedDigest()}
 		if len(a.Steps) == 0 {
@@ -177,7 +191,8 @@ func (d *draft) remake() error {
 		}
 	}
 	var ended uint64
-	for _, c := range d.changes {
+	for i, c := range d.changes {
+		d.changes[i].after.Proxy = Proxy{} // which may have been withdrawn
 		ended += uint64(min(c.after.Generation, 1))
 	}
 	switch {

@@ -39,6 +39,9 @@ type Standing struct {
 	Members   uint32     `json:"members"`
 	Amendment *Amendment `json:"amendment,omitempty"`
 	Former    FormerKeys `json:"former,omitempty"`
+	// MostProxies is how many one member may hold, or 0 for any number. ProxiesEndMs means nothing while none is held.
+	MostProxies  uint32 `json:"most_proxies,omitempty"`
+	ProxiesEndMs int64  `json:"proxies_end_ms,omitempty"`
 	// LeaversDated says that the history has those whom version 3.0 removed.
 	LeaversDated bool `json:"leavers_dated,omitempty"`
 	// HistoryFrom is the revision since which the history has every change. It is nil until that has one.

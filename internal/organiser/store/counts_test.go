@@ -22,7 +22,7 @@ func newCountedStore(t *testing.T) *Store {
 	t.Cleanup(func() { s.db.Close() })
 	succeeds(s.db.Exec(`PRAGMA synchronous = OFF; INSERT INTO rolls VALUES (1, '{}', NULL); INSERT INTO polls VALUES ('a', 1, '{}'), ('b', 1, '{}')`))
 	succeeds(s.db.Exec(`WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < ?1)
-		INSERT INTO members SELECT 1, i, ?1 - i, 0, '', iif(i % 7, 'a@example.org', ''), 1, i % 3, 0 FROM n`, countedRuns*runLength-1))
+		INSERT INTO members (roll, id, serial, generation, name, email, weight, grouping, source_row) SELECT 1, i, ?1 - i, 0, '', iif(i % 7, 'a@example.org', ''), 1, i % 3, 0 FROM n`, countedRuns*runLength-1))
 	return s
 }
 
@@ -94,7 +94,7 @@ func TestKeptCountsFollowEveryWrite(t *testing.T) {
 		"DELETE FROM turnout WHERE " + some,
 		"UPDATE members SET weight = (weight + 1) % 3, grouping = 'moved' WHERE " + some,
 		"UPDATE OR IGNORE members SET serial = serial + 199 WHERE " + some,
-		"INSERT OR IGNORE INTO members VALUES (1, 1000 + ?1, 597 + ?1, 0, '', 'b@example.org', 1, '', 0)",
+		"INSERT OR IGNORE INTO members (roll, id, serial, generation, name, email, weight, grouping, source_row) VALUES (1, 1000 + ?1, 597 + ?1, 0, '', 'b@example.org', 1, '', 0)",
 		"DELETE FROM members WHERE id >= 1000 AND " + some,
 	}
 	random := rand.New(rand.NewPCG(1, 2))

@@ -88,11 +88,10 @@ func (t History) Shifts(p *Poll) (map[uint32]rollchange.Shift, error) {
 		group                string
 	}
 	periods, err := list(t.s, func(h *period) []any {
-		v := &h.now
-		return []any{&v.ID, &v.Serial, &v.Generation, &v.Name, &v.Email, &v.Weight, &v.Group, &h.voted, &h.since, &h.until, &h.weight, &h.group}
-	}, `SELECT m.id, serial, generation, name, email, m.weight, m.grouping, EXISTS (SELECT 1 FROM turnout t WHERE poll = ? AND t.serial = m.serial),
+		return append(fieldsOf(&h.now), &h.voted, &h.since, &h.until, &h.weight, &h.group)
+	}, `SELECT `+memberColumns+`, EXISTS (SELECT 1 FROM turnout t WHERE poll = ? AND t.serial = v.serial),
 			since, until, h.weight, h.grouping
-		FROM history h INDEXED BY history_by_end CROSS JOIN members m ON m.roll = ? AND m.id = h.id WHERE registrar = ? AND until > ? ORDER BY until DESC`,
+		FROM history h INDEXED BY history_by_end CROSS JOIN members v ON v.roll = ? AND v.id = h.id WHERE registrar = ? AND until > ? ORDER BY until DESC`,
 		p.ID, p.rollID, spec.Registrar, int64(spec.RollRevision))
 	all := map[uint32]rollchange.Shift{}
 	for _, h := range periods {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 )
 
@@ -27,6 +28,8 @@ var (
 	Everyone = Filter{}
 	Present  = Filter{condition: "AND weight > 0"}
 	Leavers  = Filter{condition: "AND weight = 0"}
+	// Givers have given a proxy.
+	Givers = Filter{condition: "AND id IN (SELECT id FROM members INDEXED BY members_by_holder WHERE roll = ?1 AND holder IS NOT NULL)"}
 )
 
 // WithID picks one member, if there is such a one.
@@ -63,11 +66,22 @@ func (t Members) List(p *Poll, which Filter) ([]Member, error) {
 }
 
 func (t Members) where(p *Poll, condition string, args ...any) ([]Member, error) {
-	return list(t.s, func(v *Member) []any {
-		return []any{&v.ID, &v.Serial, &v.Generation, &v.Name, &v.Email, &v.Weight, &v.Group, &v.Row}
-	},
-		"SELECT id, serial, generation, name, email, weight, grouping, source_row FROM members WHERE roll = ? "+condition+" ORDER BY id",
-		append([]any{p.rollID}, args...)...)
+	return list(t.s, func(v *Member) []any { return append(fieldsOf(v), &v.Row) },
+		"SELECT "+memberColumns+", source_row FROM members v WHERE roll = ? "+condition+" ORDER BY id", append([]any{p.rollID}, args...)...)
+}
+
+// memberColumns are those of a member v, in the order of fieldsOf.
+const memberColumns = "v.id, v.serial, v.generation, v.name, v.email, v.weight, v.grouping, v.member_no, v.language, v.postal, v.other, v.holder IS NOT NULL, ifnull(v.holder, 0)"
+
+func fieldsOf(v *Member) []any {
+	return []any{&v.ID, &v.Serial, &v.Generation, &v.Name, &v.Email, &v.Weight, &v.Group, &v.MemberNo, &v.Language, &v.Postal, (*string)(&v.Other), &v.Proxy.Given, &v.Proxy.Holder}
+}
+
+// memberValues takes the arguments that rowOf gives.
+const memberValues = "INTO members VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10, ?11, ?12, ?13, iif(?14, ?15, NULL))"
+
+func rowOf(p *Poll, v Member) []any {
+	return []any{p.rollID, v.ID, v.Serial, v.Generation, v.Name, v.Email, int64(v.Weight), v.Group, v.Row, v.MemberNo, v.Language, v.Postal, string(v.Other), v.Proxy.Given, v.Proxy.Holder}
 }
 
 // InBatches is [Members.List] for a roll that need not fit in memory.
@@ -113,7 +127,7 @@ func (t Members) ExpectMany() error { return exec(t.s, "PRAGMA cache_size = -180
 
 // Enrol adds members one at a time, so a roll need not fit in memory. It passes over any whose id is taken, or whose number is or was.
 func (t Members) Enrol(p *Poll, members iter.Seq[Member]) error {
-	insert, err := t.s.Prepare("INSERT OR IGNORE INTO members VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)")
+	insert, err := t.s.Prepare("INSERT OR IGNORE " + memberValues)
 	if err != nil {
 		return err
 	}
@@ -123,7 +137,7 @@ func (t Members) Enrol(p *Poll, members iter.Seq[Member]) error {
 		if _, isRetired := slices.BinarySearch(retired, v.Serial); isRetired {
 			continue
 		}
-		if _, err := insert.Exec(p.rollID, v.ID, v.Serial, v.Generation, v.Name, v.Email, int64(v.Weight), v.Group, v.Row); err != nil {
+		if _, err := insert.Exec(rowOf(p, v)...); err != nil {
 			return err
 		}
 	}
@@ -133,16 +147,16 @@ func (t Members) Enrol(p *Poll, members iter.Seq[Member]) error {
 // earlierLink takes the place of the voter number in the messages that were meant for a link before the present one.
 const earlierLink uint32 = math.MaxUint32
 
-// Put adds each to a standing roll, or changes one who has an earlier link. What was sent with that link no longer counts.
+// Put adds each to a standing roll, or changes one who has an earlier link. What was sent with that link no longer counts,
+// nor does what was sent to the holder of a new proxy, whose link now has that too.
 // It sets the number of members in p, which the caller must store.
 func (t Members) Put(p *Poll, members []Member) (err error) {
 	for _, v := range members {
 		if err := Signins(t).keep(p, v); err != nil {
 			return err
 		}
-		put, err := t.s.Exec(`INSERT INTO members VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9) ON CONFLICT (roll, id)
-			DO UPDATE SET generation = ?4, name = ?5, email = ?6, weight = ?7, grouping = ?8 WHERE generation < ?4`,
-			p.rollID, v.ID, v.Serial, v.Generation, v.Name, v.Email, int64(v.Weight), v.Group, v.Row)
+		put, err := t.s.Exec("INSERT "+memberValues+` ON CONFLICT (roll, id) DO UPDATE SET generation = ?4, name = ?5, email = ?6, weight = ?7, grouping = ?8,
+			member_no = ?10, language = ?11, postal = ?12, other = ?13, holder = excluded.holder WHERE generation < ?4`, rowOf(p, v)...)
 		if err != nil {
 			return err
 		}
@@ -150,7 +164,7 @@ func (t Members) Put(p *Poll, members []Member) (err error) {
 			continue
 		}
 		err = exec(t.s, `UPDATE messages SET serial = ?, state = iif(state = 'waiting', 'dropped', state)
-			WHERE poll IN (SELECT id FROM polls WHERE roll = ?) AND voter = ?`, earlierLink, p.rollID, v.ID)
+			WHERE poll IN (SELECT id FROM polls WHERE roll = ?) AND voter IN (?, iif(?, ?, NULL))`, earlierLink, p.rollID, v.ID, v.Proxy.Given, v.Proxy.Holder)
 		if err != nil {
 			return err
 		}
@@ -183,6 +197,40 @@ func (t Members) Correct(p *Poll, v Member) error {
 // SetName is for a member who had none.
 func (t Members) SetName(p *Poll, id uint32, name string) error {
 	return exec(t.s, "UPDATE members SET name = ? WHERE roll = ? AND id = ?", name, p.rollID, id)
+}
+
+// SetProfiles gives members their names and profiles, and leaves their links as they are.
+func (t Members) SetProfiles(p *Poll, members []Member) error {
+	update, err := t.s.Prepare("UPDATE members SET name = ?, language = ?, postal = ?, other = ? WHERE roll = ? AND id = ?")
+	if err != nil {
+		return err
+	}
+	defer update.Close()
+	for _, v := range members {
+		if _, err := update.Exec(v.Name, v.Language, v.Postal, string(v.Other), p.rollID, v.ID); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Languages returns those that members have, the commonest first, with "" for those who have none.
+func (t Members) Languages(p *Poll) ([]string, error) {
+	return column[string](t.s, "SELECT language FROM members WHERE roll = ? AND weight > 0 GROUP BY language ORDER BY count(*) DESC, language", p.rollID)
+}
+
+// Headings returns those of the other columns, as the first member who has any has them.
+func (t Members) Headings(p *Poll) (headings []string, _ error) {
+	other, err := one[string](t.s, "SELECT other FROM members WHERE roll = ? AND weight > 0 AND other != '' ORDER BY id LIMIT 1", p.rollID)
+	for heading := range roll.Cells(other).All() {
+		headings = append(headings, heading)
+	}
+	return headings, err
+}
+
+// AreNumbered reports whether a roll goes by member numbers.
+func (t Members) AreNumbered(p *Poll) (bool, error) {
+	return one[bool](t.s, "SELECT member_no != '' FROM members WHERE roll = ? AND weight > 0 ORDER BY id LIMIT 1", p.rollID)
 }
 
 // Clear deletes everyone.

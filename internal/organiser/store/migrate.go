@@ -35,7 +35,9 @@ const copyFiles = `
 	INSERT INTO files SELECT * FROM old_files WHERE name NOT GLOB 'result.*';
 	INSERT INTO results SELECT poll, substr(name, length('result.') + 1), seal(content) FROM old_files WHERE name GLOB 'result.*';`
 
-const migrateFormat2 = "ALTER TABLE files RENAME TO old_files;" + filesSchema + copyFiles + "DROP TABLE old_files; PRAGMA user_version = 3"
+const migrateFormat2 = "ALTER TABLE files RENAME TO old_files;" + filesSchema + copyFiles + "DROP TABLE old_files;" + migrateFormat3
+
+const migrateFormat3 = profilesSchema + "PRAGMA user_version = 4"
 
 const setFormat1Aside = `
 	DROP INDEX messages_by_voter; DROP INDEX messages_by_state;
@@ -93,7 +95,8 @@ func migratePoll(tx *sql.Tx, record []byte) error {
 	}
 	// Format 1 did not count a voter's replacements, so one who has had any is of generation 1.
 	// Nobody has, in a poll whose record was never read.
-	_, err := tx.Exec(`INSERT INTO members SELECT ?, id, serial, ? AND serial != id AND serial >= ?, name, email, weight, grouping, 0
+	_, err := tx.Exec(`INSERT INTO members (roll, id, serial, generation, name, email, weight, grouping, source_row)
+		SELECT ?, id, serial, ? AND serial != id AND serial >= ?, name, email, weight, grouping, 0
 		FROM old_voters WHERE poll = ?`, p.rollID, p.Job.Spec() != nil, p.Job.Spec().GetRollSize(), p.ID)
 	if err != nil {
 		return err

@@ -50,7 +50,7 @@ type Reading struct {
 	MergesEverywhere bool `json:"-"`
 }
 
-// A Text may hold {name}, {title}, {organiser}, {contact}, {opens}, {closes}, {link} and {second_link}.
+// A Text may hold {name}, {title}, {organiser}, {contact}, {opens}, {closes}, {link}, {second_link}, {member}, and the heading of any column that is kept.
 // The default paragraph with a {contact} or {second_link} is left out if there is none, and that with {opens} once the poll has.
 // An organiser's own is always sent, with their name for a missing contact, and the first link for a missing second.
 type Text struct {
@@ -62,6 +62,8 @@ type Text struct {
 type Wording struct {
 	Invitation Text `json:"invitation"`
 	Reminder   Text `json:"reminder"`
+	// In has the organiser's own for voters of other languages. Either text may be empty.
+	In map[string]Wording `json:"in,omitempty"`
 }
 
 // An Archive is the file with which anyone can audit a poll after the network has dropped its ballots.

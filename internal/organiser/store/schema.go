@@ -6,7 +6,7 @@ import (
 )
 
 // format is the file's user_version. Raise it, and add a migration, when the schema or a record changes in a way that an earlier program would misread.
-const format = 3
+const format = 4
 
 // A roll stands by itself, and any number of polls may name it. What is true of a member in every poll is in
 // members. What is true in one poll is in turnout and messages. The view voters puts the two together,
@@ -32,7 +32,14 @@ const schema = `
 	CREATE INDEX messages_by_state ON messages (poll, state, time_ms);
 	CREATE VIEW voters AS
 		SELECT p.id AS poll, m.*, EXISTS (SELECT 1 FROM turnout t WHERE t.poll = p.id AND t.serial = m.serial) AS voted
-		FROM polls p JOIN members m USING (roll) WHERE m.weight > 0;` + filesSchema
+		FROM polls p JOIN members m USING (roll) WHERE m.weight > 0;` + filesSchema + profilesSchema
+
+// profilesSchema is all that format 4 added. Holder is the id of the member who has this one's proxy.
+const profilesSchema = `
+	ALTER TABLE members ADD member_no TEXT NOT NULL DEFAULT ''; ALTER TABLE members ADD language TEXT NOT NULL DEFAULT '';
+	ALTER TABLE members ADD postal TEXT NOT NULL DEFAULT ''; ALTER TABLE members ADD other TEXT NOT NULL DEFAULT '';
+	ALTER TABLE members ADD holder INTEGER;
+	CREATE INDEX members_by_holder ON members (roll, holder) WHERE holder IS NOT NULL;`
 
 // Results are sealed, since a locked one is for the organiser alone.
 const filesSchema = `

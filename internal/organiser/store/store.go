@@ -137,6 +137,8 @@ func (s *Store) upgrade(tx *sql.Tx) error {
 		err = migrateFormat1(tx)
 	case found == 2:
 		_, err = tx.Exec(migrateFormat2)
+	case found == 3:
+		_, err = tx.Exec(migrateFormat3)
 	default:
 		err = createTables(tx)
 	}

@@ -1,6 +1,11 @@
 package store
 
-import "github.com/quorumglass/quorumglass/internal/organiser/problem"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/internal/organiser/problem"
+)
 
 // A Voter belongs to a launched poll.
 type Voter struct {
@@ -12,6 +17,8 @@ type Voter struct {
 	// they are no longer a member of the standing roll. Nor does it set these.
 	Unread bool `json:"unread,omitempty"`
 	Left   bool `json:"left,omitempty"`
+	// Holds has the members whose proxies they hold.
+	Holds []Member `json:"holds,omitempty"`
 	// Message is the latest that was meant for their present link.
 	Message Delivery `json:"message,omitzero"`
 }
@@ -60,12 +67,23 @@ func (t Voters) All(poll string) ([]Voter, error) { return t.where(poll, "") }
 const latestMessage = "SELECT max(id) FROM messages INDEXED BY messages_by_voter WHERE poll = v.poll AND voter = v.id AND serial = v.serial"
 
 func (t Voters) where(poll, condition string, args ...any) ([]Voter, error) {
-	return list(t.s, func(v *Voter) []any {
+	voters, err := list(t.s, func(v *Voter) []any {
 		m := &v.Message
-		return []any{&v.ID, &v.Serial, &v.Generation, &v.Name, &v.Email, &v.Weight, &v.Group, &v.Voted, &m.Kind, &m.State, &m.Detail, &m.TimeMs}
-	}, `SELECT v.id, v.serial, generation, name, email, weight, grouping, voted, ifnull(kind, ''), ifnull(state, ''), ifnull(detail, ''), ifnull(time_ms, 0)
+		return append(fieldsOf(&v.Member), &v.Voted, &m.Kind, &m.State, &m.Detail, &m.TimeMs)
+	}, `SELECT `+memberColumns+`, voted, ifnull(kind, ''), ifnull(state, ''), ifnull(detail, ''), ifnull(time_ms, 0)
 		FROM voters v LEFT JOIN messages m ON m.id = (`+latestMessage+`)
 		WHERE v.poll = ? `+condition+` ORDER BY v.id`, append([]any{poll}, args...)...)
+	if err != nil || len(voters) == 0 {
+		return voters, err
+	}
+	givers, err := list(t.s, fieldsOf, "SELECT "+memberColumns+` FROM members v INDEXED BY members_by_holder
+		WHERE roll = (SELECT roll FROM polls WHERE id = ?) AND holder BETWEEN ? AND ? ORDER BY holder, id`, poll, voters[0].ID, voters[len(voters)-1].ID)
+	for _, giver := range givers {
+		if at, found := slices.BinarySearchFunc(voters, giver.Proxy.Holder, func(v Voter, id uint32) int { return cmp.Compare(v.ID, id) }); found {
+			voters[at].Holds = append(voters[at].Holds, giver)
+		}
+	}
+	return voters, err
 }
 
 // Turnout has the voter numbers that are known to have voted in each poll.
@@ -93,6 +111,9 @@ func (t Turnout) Count(poll string) (uint32, error) {
 func (t Turnout) Clear(poll string) error {
 	return exec(t.s, "DELETE FROM turnout WHERE poll = ?", poll)
 }
+
+// ErrProxyGiven is for any attempt to give a member their link while another holds it.
+const ErrProxyGiven = problem.Problem("This member has given a proxy, so only its holder has a link. Withdraw the proxy to give them one.")
 
 // ErrRevoked is for a voter whom [rollchange.State.LacksLink] is true of.
 const ErrRevoked = problem.Problem("This link has been revoked, and only the copy that replaced it has the new one.")

@@ -1,6 +1,7 @@
 package organising
 
 import (
+	"fmt"
 	"net/url"
 	"strings"
 
@@ -19,14 +20,27 @@ func Link(gateway string, pass client.Pass) string {
 // NamedLink adds the holder's name to a link, for the voting page to show. Like the pass it is in the fragment, so no
 // server gets it. It is for buttons and QR codes: a link that is given as text may go to a program, and stays plain.
 func NamedLink(link, name string) string {
-	const longest = 60 // as much as the page shows
-	if letters := []rune(name); len(letters) > longest {
-		name = string(letters[:longest])
-	}
 	if name == "" || !strings.Contains(link, VotePath) {
 		return link
 	}
-	return link + "&name=" + strings.ReplaceAll(url.QueryEscape(name), "+", "%20")
+	return link + "&name=" + escapedName(name)
+}
+
+func escapedName(name string) string {
+	const longest = 60 // as much as the page shows
+	return strings.ReplaceAll(url.QueryEscape(fmt.Sprintf("%.*s", longest, name)), "+", "%20")
+}
+
+// ProxyMark comes before each proxy in a link.
+const ProxyMark = "&proxy="
+
+// WithProxy adds a giver's pass and name to the link of its holder, whose page then casts them all. A program reads only the first pass.
+func WithProxy(link string, pass client.Pass, giver string) string {
+	if link == "" {
+		return ""
+	}
+	const mostBytes = 100 // so that a few fit one QR code, in any script
+	return link + ProxyMark + pass.Text() + "~" + escapedName(strings.ToValidUTF8(giver[:min(len(giver), mostBytes)], ""))
 }
 
 // Links returns a pass's link, and a second for when that one's gateway is

@@ -1,0 +1,58 @@
+package pollcmd
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/quorumglass/quorumglass/internal/cli/command"
+	"github.com/quorumglass/quorumglass/internal/organiser"
+)
+
+// reword changes one of a poll's texts, as far as the flags say. The desk keeps the change.
+func (o *outreach) reword(desk *organiser.Desk, id string, which func(*organiser.Wording) *organiser.Text) error {
+	status, err := desk.Status(id)
+	if err != nil {
+		return err
+	}
+	text, own := which(&status.Wording), status.Wording.In[o.language]
+	if o.language != "" {
+		sent, err := desk.Messages(id)
+		now, isSpoken := sent.In[o.language]
+		if err == nil && !isSpoken {
+			err = command.Usagef("no voter's language is %q; the roll has: %s", o.language, cmp.Or(strings.Join(slices.Sorted(maps.Keys(sent.In)), ", "), "none"))
+		}
+		if err != nil {
+			return err
+		}
+		text = which(&own)
+		*text = *which(&now)
+	}
+	if o.text.Subject != "" {
+		text.Subject = o.text.Subject
+	}
+	if o.bodyPath != "" {
+		body, err := os.ReadFile(o.bodyPath)
+		if err != nil {
+			return err
+		}
+		body, _, err = transform.Bytes(unicode.BOMOverride(encoding.UTF8Validator), body)
+		if err != nil {
+			return command.UsageError{Err: fmt.Errorf("%s is not in UTF-8, so its accents would be garbled; save it as UTF-8", o.bodyPath)}
+		}
+		text.Body = strings.ReplaceAll(string(body), "\r\n", "\n")
+	}
+	if o.language != "" {
+		in := map[string]organiser.Wording{}
+		maps.Copy(in, status.Wording.In)
+		in[o.language], status.Wording.In = own, in
+	}
+	return desk.Outbox.SetWording(id, status.Wording)
+}
