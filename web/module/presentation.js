@@ -99,8 +99,15 @@ export class Presentation {
   /** @type {(result: Result, language?: string) => Result} */
   resultIn(result, language) {
     const other = this.#translation(language);
-    const questions = questionsOf(this.#spec).map((/** @type {Question} */ question, /** @type {number} */ i) => renamed(result.questions[i], question, translated(question, other.questions?.[i])));
-    return { ...result, title: other.title || result.title, questions };
+    const asked = /** @type {Question[]} */ (questionsOf(this.#spec));
+    const inLanguage = (/** @type {QuestionResult[]} */ counted) => asked.map((question, i) => renamed(counted[i], question, translated(question, other.questions?.[i])));
+    const [own, shown] = [this.#breakdownsIn(), this.#breakdownsIn(language)];
+    const groups = result.groups?.map((group) => {
+      const at = own.findIndex((/** @type {{name: string, groups: string[]}} */ { name, groups }) => (group.breakdown ?? name) === name && groups.includes(group.group));
+      const names = at >= 0 && { group: shown[at].groups[own[at].groups.indexOf(group.group)], ...(group.breakdown && { breakdown: shown[at].name }) };
+      return { ...group, ...names, ...(group.questions && { questions: inLanguage(group.questions) }) };
+    });
+    return { ...result, title: other.title || result.title, questions: inLanguage(result.questions), ...(groups && { groups }) };
   }
 }
 
@@ -122,5 +129,6 @@ function renamed(result, own, other) {
   const names = result.options.map(({ option }, i) => (own.options[i] && option.endsWith(own.options[i]) ? option.slice(0, -own.options[i].length) + other.options[i] : option));
   const rename = (/** @type {string} */ name) => names[result.options.findIndex(({ option }) => option === name)] ?? name;
   const lists = { ...(result.winners && { winners: result.winners.map(rename) }), ...(result.tied && { tied: result.tied.map(rename) }) };
-  return { ...result, text: other.text, options: result.options.map((row, i) => ({ ...row, option: names[i] })), ...lists };
+  const steps = result.steps?.map((step, i) => (own.labels[i] ? step.replace(`(${own.labels[i]})`, () => `(${other.labels[i]})`) : step));
+  return { ...result, ...(steps && { steps }), text: other.text, options: result.options.map((row, i) => ({ ...row, option: names[i] })), ...lists };
 }

@@ -31,6 +31,15 @@ export async function speak(code) {
   Object.assign(document.documentElement, { lang: code, dir: rightToLeft.has(code) ? "rtl" : "ltr" });
 }
 
+/** In that language itself. A tag can have the right form, and still be one that a browser refuses. */
+export function nameOfLanguage(tag) {
+  try {
+    return new Intl.DisplayNames([tag, "en"], { type: "language" }).of(tag);
+  } catch {
+    return tag;
+  }
+}
+
 export function canSay(key) {
   return Object.hasOwn(english, key);
 }

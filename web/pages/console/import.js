@@ -10,6 +10,7 @@ import { fitNotice } from "./fit.js";
 
 const shownRows = 50;
 const mostBreakdowns = 8;
+const mostPostalLines = 6;
 
 function chooser({ home, poll, path }, again) {
   const upload = async (file) => {
@@ -28,7 +29,7 @@ function chooser({ home, poll, path }, again) {
   };
   return card("Import your voters", null, h("div.drop", { ondrop, ondragover: (event) => event.preventDefault() },
     h("p", h("strong", "Drop a spreadsheet here: Excel (.xlsx) or CSV.")),
-    h("p.muted", "It needs a row for each voter, with an email address or a name. It may also have a group, for results by group, and a weight. The file stays on this computer."),
+    h("p.muted", "It needs a row for each voter, with an email address or a name. It may also have a member number, a group, a weight, a language and a postal address. The file stays on this computer."),
     h("div.actions", picker, home.demo && button("sample", "", "Use the sample roll", sample)),
   ));
 }
@@ -46,6 +47,7 @@ export async function importTab(context) {
     rounding.hidden = decimals.hidden = mark.hidden = !reading.layout.weight;
     mark.querySelector("select").value = String(reading.decimal_mark);
     fill(moreGroups, (reading.layout.group > 0 || reading.layout.more_groups?.length > 0) && furtherBreakdowns(reading.layout, columns, apply));
+    fill(postal, postalLines(reading.layout, columns, apply));
     fill(sample, sampleTable(found.top, reading));
     const isReady = !found.faults && !found.doubts && (found.distinctive === 0 || plan.votes_may_show);
     fill(outcome, findings(found, reading, apply), found.distinctive > 0 && weightsCard(plan, savePlan), isReady && h("div.actions", h("a.button.primary", { href: next.href }, next.label)));
@@ -71,17 +73,20 @@ export async function importTab(context) {
   const rounding = edit.choice("round_weights", "Round the weights", [[0, "No"], [2, "To two digits"], [1, "To one digit"]], "Makes voters harder to tell apart.");
   const decimals = edit.choice("weight_decimals", "Decimals in weights", [[undefined, "As written, up to 2"], ...[0, 1, 2, 3, 4, 5, 6].map((places) => [places, String(places)])], "With more, weights tell voters apart.");
   const mark = edit.choice("decimal_mark", "Decimal mark", [[undefined, "Not stated"], ["point", "A point: 1,200 is 1200"], ["comma", "A comma: 1.200 is 1200"]]);
-  const moreGroups = h("div.fields");
+  const [moreGroups, postal] = [h("div.fields"), h("div.fields")];
   draw(first);
   return [
     card(["Columns of ", quoted(reading.file)], chooser(context, true),
       h("div.fields",
+        layout.choice("member", "Member number", columns, "It then says who is who, and all columns are kept for mail."),
         layout.choice("email", "Email address", columns),
         layout.choice("name", "Name", columns),
         edit.choice("surname", "Surname", columns, "If it has a column of its own."),
         layout.choice("group", "Group", columns, "Gives results by group."),
-        layout.choice("weight", "Weight", columns, "With none, each vote counts once.")),
+        layout.choice("weight", "Weight", columns, "With none, each vote counts once."),
+        layout.choice("language", "Language", columns, "For mail and letters, such as en or fr.")),
       moreGroups,
+      postal,
       sample,
       h("div.fields",
         layout.tick("header", "The first row has headings"),
@@ -104,10 +109,20 @@ function furtherBreakdowns(layout, columns, apply) {
   return chosen.map((_, i) => edit.choice(i, "Also give results by", columns));
 }
 
+/** A choice for each line of a letter's address, and one to add another. */
+function postalLines(layout, columns, apply) {
+  const chosen = [...(layout.postal ?? []), 0].slice(0, mostPostalLines);
+  const edit = editing(chosen, "column-postal", () => {
+    layout.postal = chosen.filter(Boolean);
+    apply();
+  });
+  return chosen.map((_, i) => edit.choice(i, i === 0 ? "Postal address, for letters" : `Its line ${i + 1}`, columns));
+}
+
 const scrolls = (label, contents) => h("div.scrolls", { tabindex: "0", role: "group", "aria-label": label }, contents);
 
-function sampleTable(rows, { layout: { email, name, group, weight, more_groups = [] }, surname }) {
-  const cell = (text, i) => h([email, name, surname, group, weight, ...more_groups].includes(i + 1) ? "td.chosen" : "td.muted", quoted(text));
+function sampleTable(rows, { layout: { email, name, group, weight, member, language, postal = [], more_groups = [] }, surname }) {
+  const cell = (text, i) => h([email, name, surname, group, weight, member, language, ...postal, ...more_groups].includes(i + 1) ? "td.chosen" : "td.muted", quoted(text));
   return scrolls("The file's first rows", h("table.cells", h("tbody", rows.map(({ Cells }) => h("tr", Cells.map(cell))))));
 }
 
@@ -145,7 +160,7 @@ const answers = {
   other_sheets: ["If it has, move them to the first sheet, and choose the file again.", ["Only the first sheet has voters", "first_sheet", true]],
   hidden_rows: ["", ["Leave hidden rows out", "hidden_rows", "skip"], ["They are voters", "hidden_rows", "keep"]],
   unclear_mark: ["Which is the decimal mark?", ["A point: 1,200 is 1200, and 1.200 is 1.2", "decimal_mark", "point"], ["A comma: 1.200 is 1200, and 1,200 is 1.2", "decimal_mark", "comma"]],
-  unread_numbers: ["If they are, choose that column under Weight.", ["They are not weights", "weight_chosen", true]],
+  unread_numbers: ["If they are, choose that column under Weight. If they are member numbers, choose it under Member number.", ["They are not weights", "weight_chosen", true]],
   may_be_totals: ["If so, delete it from the file, and choose that again.", ["No row is one of totals", "no_totals", true]],
   similar_groups: ["If so, merge them under Groups.", ["Each spelling is a group of its own", "groups_as_written", true]],
   same_mailbox: ["", ["They are different people", "different_people", true]],
@@ -212,13 +227,14 @@ function groupsCard(groups, breakdowns, reading, apply) {
 
 /** With weights, the rows of one address may be one owner's holdings. */
 function repeatsCard(repeats, reading, apply) {
-  if (!reading.layout.weight) return faultCard("repeats", count(repeats.length, "duplicate"), "If one is left out, its voter keeps the earlier row.", repeats, reading, apply);
+  const byNumber = reading.layout.member ? "" : " If they are different members, choose a column under Member number.";
+  if (!reading.layout.weight) return faultCard("repeats", count(repeats.length, "duplicate"), `If one is left out, its voter keeps the earlier row.${byNumber}`, repeats, reading, apply);
   const addUp = button("add-up", ".primary", "Add their weights up", () => {
     reading.add_up_weights = true;
     return apply();
   });
   const advice = "If one voter has several holdings, add their weights up, and they get one link. A row that is left out loses its weight.";
-  return faultCard("repeats", `${count(repeats.length, "row")} with an earlier row's address`, advice, repeats, reading, apply, addUp);
+  return faultCard("repeats", `${count(repeats.length, "row")} with an earlier row's ${reading.layout.member ? "number" : "address"}`, advice + byNumber, repeats, reading, apply, addUp);
 }
 
 function faultCard(id, title, advice, faults, reading, apply, offer) {
@@ -233,13 +249,13 @@ function faultCard(id, title, advice, faults, reading, apply, offer) {
     };
     return h("input", { id: `cell-${row.Number}-${column}`, value: row.Cells[column - 1], "aria-label": `${heading} in row ${row.Number}`, onchange });
   }, ".mending"];
-  const { email, name, weight, group, more_groups = [] } = reading.layout;
+  const { email, name, weight, group, member, language, more_groups = [] } = reading.layout;
   return card(title, h("div.actions", offer, button(`leave-out-${id}`, "", `Leave out ${faults.length > 1 ? `all ${number(faults.length)}` : "this row"}`, leaveOut(faults))),
     h("p.muted.small", advice, faults.length > shownRows && ` These are the first ${shownRows}.`),
     scrolls(title, table(title, [
       ["Row", ({ row }) => row.Number, ".id"],
       ["What is wrong", ({ what }) => quoted(what), ".fault"],
-      mender("Address", email), mender("Name", name), mender("Weight", weight), mender("Group", group), ...more_groups.map((column, i) => mender(`Group ${i + 2}`, column)),
+      mender("Number", member), mender("Address", email), mender("Name", name), mender("Weight", weight), mender("Language", language), mender("Group", group), ...more_groups.map((column, i) => mender(`Group ${i + 2}`, column)),
       [h("span.unseen", "Action"), (fault) => button(null, ".slight", ["Leave out", `row ${fault.row.Number}`], leaveOut([fault])), ".end"],
     ].filter(Boolean), faults.slice(0, shownRows))),
   );

@@ -8,6 +8,7 @@ import { backupButton } from "./backup.js";
 import { button, closeDialog, confirm, dialog, editing, form, live, localInput, zone } from "./controls.js";
 import { mailFields } from "./mail.js";
 import { may } from "./rights.js";
+import { wordingDialog } from "./wording.js";
 
 export async function invitationsTab({ home, poll, path, latest }) {
   const mail = await get("mail");
@@ -106,20 +107,4 @@ function reminders(poll, mail, path, test) {
     reminders?.length > 0 && h("div.stack.tight", { id: "reminders" }, reminders.map(row),
       reminding > 0 && h("p.small", `${count(reminding, "reminder is", "reminders are")} waiting${whyWaiting(poll, mail)}`)),
   ];
-}
-
-function wordingDialog(poll, path) {
-  const wording = structuredClone(poll.wording);
-  const saveWording = async () => {
-    await saveOver(poll.versions, `${path}/wording`, wording);
-    poll.wording = wording;
-    closeDialog();
-  };
-  const fields = (kind, name) => {
-    const edit = editing(wording[kind], kind);
-    return [edit.text("subject", `${name}: subject`), edit.prose("body", `${name}: text`, null, 6)];
-  };
-  dialog("The messages", form("save-wording", "Save", saveWording,
-    h("p.muted.small", "These are filled in for each voter: {name}, {link}, {second_link}, {title}, {organiser}, {contact}, {opens} and {closes}."),
-    fields("invitation", "Invitation"), fields("reminder", "Reminder")));
 }

@@ -4,9 +4,10 @@ import { fill, h, quoted } from "../common/dom.js";
 import { count } from "../explorer/format.js";
 import { Problem } from "./api.js";
 import { button, editing, field } from "./controls.js";
+import { pictureField } from "./pictures.js";
 import { Retyping } from "./retyped.js";
 
-/** @typedef {{text: string, description?: string, link?: string, cost?: number, category?: string}} Option */
+/** @typedef {{text: string, description?: string, link?: string, picture?: string, cost?: number, category?: string}} Option */
 /** @typedef {{min?: number, max?: number, max_cost?: number}} Limits */
 /** @typedef {{kind: string, options?: (string | Option)[], categories?: Record<string, Limits>}} Question */
 
@@ -82,7 +83,7 @@ class OptionEditor {
       [texts.value, table.value] = [lines(), ""];
       return `The question has ${count(this.#options.length, "option")}.`;
     };
-    const more = h("details", { ontoggle: drawDetails }, h("summary", { id: `${this.#id}-more` }, "Descriptions, links, costs and categories"), h("div.stack",
+    const more = h("details", { ontoggle: drawDetails }, h("summary", { id: `${this.#id}-more` }, "Descriptions, pictures, links, costs and categories"), h("div.stack",
       field("Paste them from a spreadsheet", table, "With a row of headings: text, and any of description, link, cost and category."),
       h("div.actions", button(`${this.#id}-take-table`, "", "Replace the options with these", takeTable)),
       this.#detailFields,
@@ -129,12 +130,13 @@ class OptionEditor {
    * @param {number} i
    */
   #fieldsOf(option, i) {
-    const edit = editing(option, `${this.#id}-option${i}`, () => {
+    const changed = () => {
       this.#set(this.#options);
       this.#changed();
-    });
+    };
+    const edit = editing(option, `${this.#id}-option${i}`, changed);
     return h("fieldset.part", h("legend", quoted(option.text)),
-      h("div.stack.tight", edit.prose("description", "Description"), h("div.fields", edit.text("link", "Link"), edit.number("cost", "Cost"), edit.text("category", "Category"))));
+      h("div.stack.tight", edit.prose("description", "Description"), pictureField(option, "picture", `${this.#id}-option${i}-picture`, changed), h("div.fields", edit.text("link", "Link"), edit.number("cost", "Cost"), edit.text("category", "Category"))));
   }
 }
 

@@ -13,6 +13,7 @@ import { launchTab } from "./launch.js";
 import { logTab } from "./log.js";
 import { meetingTab } from "./meeting.js";
 import { nounOf, stagePill, titleOf } from "./polls.js";
+import { proxiesTab } from "./proxies.js";
 import { resultTab } from "./result.js";
 import { may } from "./rights.js";
 import { readMeeting } from "./room.js";
@@ -39,7 +40,7 @@ const tabsByStage = {
 
 const rollTabs = {
   draft: [["write", "1. Name", aboutRollTab], ["import", "2. Members", importTab], ["launch", "3. Make the roll", launchTab]],
-  open: [["invitations", "Links", invitationsTab], ["meeting", "Meeting", meetingTab], ["attendance", "Attendance", attendanceTab], ["voters", "Members", votersTab]],
+  open: [["invitations", "Links", invitationsTab], ["meeting", "Meeting", meetingTab], ["attendance", "Attendance", attendanceTab], ["proxies", "Proxies", proxiesTab], ["voters", "Members", votersTab]],
 };
 
 const ofElection = { turnout: electionTurnoutTab, result: electionResultTab };
@@ -56,7 +57,7 @@ function tabsOf({ stage, is_roll, roll, is_election, part_of }, { polls }) {
 }
 
 /** The right that a tab needs, by its address. Any other is for those who run polls. */
-const tabRights = { turnout: "look", voters: "look", meeting: "look", attendance: "look", result: "read", log: "read" };
+const tabRights = { turnout: "look", voters: "look", meeting: "look", proxies: "look", attendance: "look", result: "read", log: "read" };
 const mayOpen = ([address]) => may(tabRights[address] ?? "run");
 
 const waits = {

@@ -34,7 +34,7 @@ export class Retyping {
    */
   match(before, lines) {
     for (const option of before) {
-      const hasDetails = option.description || option.link || option.category || option.cost !== undefined;
+      const hasDetails = option.description || option.link || option.picture || option.category || option.cost !== undefined;
       if (hasDetails && !this.#names.has(option)) this.#names.set(option, option.text);
     }
     /** @type {(Option | undefined)[]} */

@@ -6,16 +6,18 @@ import { card } from "../explorer/parts.js";
 import { api, saveOver } from "./api.js";
 import { button, closeDialog, confirm, editing, form } from "./controls.js";
 import { endingOf } from "./ending.js";
+import { languagesCard } from "./languages.js";
 import { saveSoon } from "./saving.js";
 
-/** @typedef {import("./times.js").Status & {versions: object, breakdowns?: string[], groups?: {group: string}[]}} Roll */
+/** @typedef {import("./times.js").Status & {versions: object, weighted?: boolean, numbered?: boolean, breakdowns?: string[], groups?: {group: string}[]}} Roll */
 
 /** @param {{poll: Roll, path: string}} context */
 export function aboutRollTab({ poll: { id, plan, versions }, path }) {
-  const edit = editing(plan, "poll", () => {
+  const changed = () => {
     fill(document.querySelector("h1"), plan.title || "Untitled roll");
     saveSoon(() => saveOver(versions, `${path}/plan`, plan));
-  });
+  };
+  const edit = editing(plan, "poll", changed);
   return h("div.columns",
     h("div.stack",
       card("About the roll", null,
@@ -24,6 +26,7 @@ export function aboutRollTab({ poll: { id, plan, versions }, path }) {
         edit.tick("unlisted", "Leave its polls out of the public list.", "That does not make them secret."),
         h("details", h("summary", { id: "more" }, "More settings"), h("div.stack",
           edit.number("committee", "Computers that guard each poll's key", "If empty: 21, or 31 for a poll of over a week. A small network has fewer.", "")))),
+      languagesCard(plan, path, changed),
       h("div.actions", h("a.button.primary", { href: `#/poll/${id}/import` }, "Next: members"))),
     card("One link for every vote", null,
       h("p.small", "Each member gets a link once. It serves for every motion at a meeting, and every poll between meetings. Members can join and leave at any time.")));

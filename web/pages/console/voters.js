@@ -9,12 +9,14 @@ import { endingOf } from "./ending.js";
 import { whyWaiting } from "./invitations.js";
 import { may } from "./rights.js";
 import { membership } from "./standing.js";
+import { updateButton } from "./update.js";
 
 const selections = { all: "Everyone", "not-voted": "Not voted", voted: "Voted", failed: "Mail refused", "no-address": "No address" };
 const states = { waiting: ["busy", "waiting"], sent: ["good", "sent"], failed: ["bad", "refused"], dropped: ["plain", "not sent"] };
 
-function delivery({ email, message, revoked, left }, { roll, is_roll, is_election, part_of }) {
+function delivery({ email, message, revoked, left, proxy }, { roll, is_roll, is_election, part_of }) {
   if (left) return h("span.muted", "No longer a member");
+  if (proxy) return h("span.muted", "Has given a proxy");
   if (revoked) return h("span.muted", "Another copy of this console replaced their link");
   if (part_of) return h("span.muted", "Mail goes out from the election");
   if (!message && email && roll && !is_roll && !is_election) return h("span.muted", "No reminder. Links go out from the roll");
@@ -24,7 +26,12 @@ function delivery({ email, message, revoked, left }, { roll, is_roll, is_electio
   return h("div", h(`span.mark.${tone}`, `${message.kind === "reminder" ? "Reminder" : "Invitation"} ${word}`), h("p.muted.small", quoted(message.detail ?? (when || ""))));
 }
 
-const labelOf = ({ name, email }) => name || email;
+/** @type {(voter: {name?: string, email?: string, member_no?: string}) => string} */
+export const labelOf = ({ name, email, member_no }) => (member_no ? `${name || email || "Member"} (${member_no})` : name || email);
+
+/** @type {(voter: {name?: string, email?: string, member_no?: string}) => HTMLElement} */
+export const whoCell = ({ name, email, member_no }) =>
+  h("div.who", h("strong", quoted(name || email || member_no)), h("span", quoted([(name || email) && member_no, name && email].filter(Boolean).join(" · "))));
 
 export function votersTab({ poll, path, latest, detail }) {
   const view = { selection: detail ?? "all", search: "", page: 0 };
@@ -38,12 +45,12 @@ export function votersTab({ poll, path, latest, detail }) {
     const last = first + voters.length;
     const mend = (voter) => (!voter.voted || poll.plan.changes > 0 || poll.is_election) && !voter.revoked && !voter.left && (may("run")
       ? button(`voter-${voter.id}`, ".slight", [poll.is_roll || poll.is_election ? "Link or membership…" : "Resend or replace…", labelOf(voter)], () => voterDialog(voter, poll, path, latest))
-      : may("help") && voter.email && button(`resend-${voter.id}`, ".slight", ["Send the link again", labelOf(voter)], () => sendAgain(voter, path, latest)));
+      : may("help") && voter.email && !voter.proxy && button(`resend-${voter.id}`, ".slight", ["Send the link again", labelOf(voter)], () => sendAgain(voter, path, latest)));
     return [
       h("div.filters", { role: "group", "aria-label": "Which voters" }, Object.entries(selections).filter(([selection]) => !poll.is_roll || !selection.endsWith("voted")).map(([selection, name]) =>
         h("button", { id: `only-${selection}`, onclick: change({ selection, page: 0 }), "aria-pressed": String(selection === view.selection) }, name))),
       h("div.folds", table("Voters", [
-        ["Voter", ({ name, email }) => h("div.who", h("strong", quoted(name || email)), name && email && h("span", quoted(email))), ".voter-column"],
+        ["Voter", whoCell, ".voter-column"],
         poll.groups && ["Group", ({ group }) => quoted(group ?? ""), ".wide.group-column"],
         poll.weighted && ["Weight", ({ weight }) => weighed(weight, poll.weight_decimals), ".wide"],
         !poll.is_roll && ["Vote", ({ voted, revoked, unread }) => (voted ? h("span.pill.good", "Voted") : h("span.pill.plain", revoked || unread ? "Not known" : "Not voted"))],
@@ -57,6 +64,7 @@ export function votersTab({ poll, path, latest, detail }) {
     h("div.actions",
       searchBox(poll.groups ? "Find a name or group" : "Find a voter", view, list.refresh),
       may("read") && button("save-list", "", "Save this list", () => save(`${poll.id}/voters/list`, view)),
+      may("run") && open && (poll.is_roll || poll.is_election) && updateButton(poll, `polls/${poll.roll}`),
       may("run") && open && button("add-voter", ".primary", poll.roll ? "Add a member" : "Add a voter", async () => addDialog(await latest(), path))),
     list,
   );
@@ -107,8 +115,11 @@ function addDialog(poll, path) {
   dialog(unlisted ? "Who was added before?" : "Add a voter", form("add", unlisted ? "They have a link" : "Add", unlisted ? recall : add,
     unlisted && h("p.small", `The network has ${count(unlisted, "voter")} whom this console does not know of, as after a restore. ` +
       "So that nobody gets two links, restore a later backup, or name each of them here, at the address that they have now. Then you can add others."),
+    poll.numbered && edit.text("member_no", "Member number", "", { required: true }),
     edit.text("name", "Name"),
     edit.text("email", "Email address", !unlisted && "Leave it empty to send a letter."),
+    !unlisted && h("details", h("summary", { id: "new-profile" }, "Language and postal address"), h("div.stack",
+      edit.text("language", "Language", "A code, such as en or fr."), edit.prose("postal", "Postal address"))),
     // A breakdown of one group has no turnout, and so no list to choose from.
     breakdowns.map((name, i) => (groupsOf(name).length > 0
       ? editCell.choice(i, name ?? "Group", groupsOf(name).map((group) => [group, group]))
@@ -142,8 +153,9 @@ async function voterDialog(voter, poll, path, latest) {
     return `The old link ${ending.outcome}. ${await next(path, asked.email)}`;
   };
   dialog(`The link of ${labelOf(voter)}`,
-    h("h3", "Have they mislaid it?"),
-    h("div.actions",
+    voter.holds && h("p.small", "It has the proxies of ", quoted(voter.holds.map(labelOf).join(", ")), " too."),
+    voter.proxy ? h("p.small", "They have given a proxy, so only its holder has a link. You can withdraw it under Proxies.") : h("h3", "Have they mislaid it?"),
+    !voter.proxy && h("div.actions",
       voter.email && button("resend", "", "Send it again", resend),
       button("copy-link", "", "Copy it", async () => copy(await get(`${path}/link`, { voter: voter.id }), "Their link")),
       button("letter", "", "Print a letter", () => openTab(`${id}/voters/letters`, { selection: "all", voter: voter.id }))),

@@ -5,7 +5,9 @@ import { card } from "../explorer/parts.js";
 import { saveOver } from "./api.js";
 import { button, editing, instantOf, localInput, zone } from "./controls.js";
 import { fitNotice } from "./fit.js";
+import { languagesCard } from "./languages.js";
 import { optionFields } from "./options.js";
+import { pictureField } from "./pictures.js";
 import { saveSoon } from "./saving.js";
 import { sideFields } from "./sides.js";
 import { movingFields, openingFields } from "./times.js";
@@ -165,6 +167,7 @@ export function writeTab({ poll: { id, plan, versions, roll }, path }) {
         edit.text("title", "Title"),
         edit.prose("description", "Introduction (optional)"),
         h("div.fields", edit.text("organiser", "Who is asking"), edit.text("contact", "How voters can reach you")),
+        pictureField(plan, "logo", "poll-logo", changed),
         h("p.muted.small", "All that you write on this page becomes public at the launch."),
       ),
       list,
@@ -175,7 +178,7 @@ export function writeTab({ poll: { id, plan, versions, roll }, path }) {
       edit.tick("unweighted", "Count each member once"),
       edit.tick("ungrouped", "Give no results by group"),
       edit.tick("votes_may_show", "Votes may show.", "Needed if the weights are unequal."),
-    ])),
+    ]), languagesCard(plan, path, changed)),
   );
 }
 

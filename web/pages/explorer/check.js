@@ -8,15 +8,19 @@ import { genesis, technically } from "./live.js";
 /** A call that fails after this is not made again. One that is only slow runs on. */
 const retryForMs = 45_000;
 
-const refuse = (why) => ({ verdict: () => notice("bad", "This result is refused", "Do not rely on these figures: they have failed your browser's check. Please tell the poll's organiser.", technically(why)) });
-const unfinished = (why) => ({ verdict: () => notice("warn", "The check could not be finished", "This says nothing of the result. Please try again.", technically(why)) });
+const refuse = (why) => ({ finding: "refused", why, verdict: () => notice("bad", "This result is refused", "Do not rely on these figures: they have failed your browser's check. Please tell the poll's organiser.", technically(why)) });
+const unfinished = (why) => ({ finding: "unfinished", why, verdict: () => notice("warn", "The check could not be finished", "This says nothing of the result. Please try again.", technically(why)) });
 
 const outlived = {
+  finding: "unfinished",
+  why: "The network no longer keeps the proofs. Ask the organiser for the archive.",
   verdict: () => notice("warn", "The proofs can no longer be checked here",
     "These figures are the ones in the network's signed public record. It no longer keeps their proofs. Ask the organiser for the poll's archive, with which anyone can audit it."),
 };
 
 const proofsAway = (why) => ({
+  finding: "unfinished",
+  why,
   verdict: () => notice("warn", "The proofs cannot be had just now",
     "These figures are the ones in the network's signed public record. The ballot boxes that keep their proofs are down, or have lost them. Try again later, or ask the organiser for the poll's archive.", technically(why)),
 });
@@ -51,8 +55,8 @@ function signersOf(members, byBoxes) {
   return [byBoxes && "the keepers' ballot boxes", ofMembers].filter(Boolean).join(", and by ");
 }
 
-/** Checks the very result that the page shows. Returns {verdict}, which draws what was found; and if all is well, a {plainVerdict} for the public and the {proven} result. */
-export async function check(id, shown, job) {
+/** Checks the very result that the page shows. Returns a {finding}, and a {verdict} which draws it in English; and if all is well, a {plainVerdict} for the public and the {proven} result. */
+export async function check(id, shown, job, presentation) {
   const figuresOf = ({ shut_out: _, ...figures }) => JSON.stringify(figures);
   try {
     const [began, trying] = [performance.now(), new AbortController()];
@@ -60,6 +64,10 @@ export async function check(id, shown, job) {
     const network = await connect({ gateways: [location.origin], trustGateway: true, ...options });
     const proven = await network.result(id, options);
     if (figuresOf(proven) !== figuresOf(shown)) return refuse("They are not the ones in the signed log.");
+
+    // Texts in another language are shown by the details' hash, which the figures leave out.
+    const textsOf = (from) => JSON.stringify(presentation.languages.map((language) => from.resultIn(shown, language)));
+    if (presentation?.languages.length > 1 && textsOf(await network.presentation(id, options)) !== textsOf(presentation)) return refuse("Its texts are not the ones in the signed log.");
 
     // The verifier takes a while to set up its curves, so that waits for the button.
     const { quickCheck } = await import("../../verifier/verifier.js");
@@ -79,7 +87,7 @@ export async function check(id, shown, job) {
       `The command “quorumglass audit ${id}” checks all of those.`,
     ];
     const technical = () => notice("good", "The decryption is verified in this browser", text());
-    return { verdict: technical, plainVerdict: () => plainly(text()), proven: { ...proven, trusted } };
+    return { finding: "passed", verdict: technical, plainVerdict: () => plainly(text()), proven: { ...proven, trusted } };
   } catch (error) {
     return ["FalseAnswer", "TooEarly", "PollFailed"].includes(error.reason) && !error.isLoneWord ? refuse(error.message) : unfinished(error.message);
   }

@@ -2,7 +2,7 @@
 // that returns its contents, so that it can be drawn again in another language.
 
 import { digits, fill, h, notice, patch, quoted } from "../common/dom.js";
-import { languages, preferredLanguage, say, speak } from "../common/say.js";
+import { languages, nameOfLanguage, preferredLanguage, say, speak } from "../common/say.js";
 import { chosenLanguage, rememberLanguage } from "./storage.js";
 
 const main = document.querySelector("main");
@@ -40,15 +40,6 @@ export function offerLanguages(tags) {
 }
 
 const rootOf = (tag) => tag.split("-")[0];
-
-/** In that language itself. A tag can have the right form, and still be one that a browser refuses. */
-function nameOfLanguage(tag) {
-  try {
-    return new Intl.DisplayNames([tag, "en"], { type: "language" }).of(tag);
-  } catch {
-    return tag;
-  }
-}
 
 async function changeLanguage(code) {
   [chosen, isWaitingForWords] = [code, true];

@@ -1,16 +1,20 @@
 // One link's way through the polls of a standing roll. Each has a booth, and an election one for all its contests, which the hall opens when that disturbs nobody.
 
+import { pause } from "../../module/net/gateways.js";
 import { Booth } from "./booth.js";
 import { checkClock, now } from "./clock.js";
 import { Contests } from "./election/contests.js";
 import { isBusySending, setHall } from "./frame.js";
 import { agenda, titleOfEntry } from "./meeting.js";
 import { followWhileShown } from "./news.js";
-import { opening } from "./screens.js";
+import { opening, refused, unreachable } from "./screens.js";
 import { addressOf, Drawer, offeredPolls, pastPolls, rememberOffered, stateAt, withPastPolls } from "./storage.js";
 import { fetchTexts } from "./texts.js";
+import { lookupWaitMs } from "./visit.js";
 
 /** @import { AgendaItem, Entry, Network, Poll, Voter } from "../../module/quorumglass.js" */
+
+/** @import { Sitting } from "./proxies.js" */
 
 /** A list comes at least this often. */
 const longestTimerMs = 60_000;
@@ -25,6 +29,7 @@ export class Hall {
   #holder;
   #pass;
   #person;
+  #proxies;
   #programme;
   /** The gateway's last list. @type {AgendaItem[]} */
   #listed = [];
@@ -38,6 +43,10 @@ export class Hall {
   /** @type {Booth | Contests | undefined} Without one, the list is shown. */
   #booth;
   #boothPoll = 0;
+  #isInElection = false;
+  /** @type {((value?: unknown) => void) | undefined} */
+  #onFirstList;
+  #firstList = new Promise((resolve) => (this.#onFirstList = resolve));
   /** Settles once the booth is known to be one poll's or an election's. @type {Promise<void> | undefined} */
   #opening;
   #isCutOff = false;
@@ -51,12 +60,14 @@ export class Hall {
    * @param {Voter} holder as the pass has it, with the roll's number for the poll's
    * @param {string} pass
    * @param {import("./holder.js").Holder} person
+   * @param {import("./proxies.js").Proxies} proxies
    */
-  constructor(network, holder, pass, person) {
+  constructor(network, holder, pass, person, proxies) {
     this.#network = network;
     this.#holder = holder;
     this.#pass = pass;
     this.#person = person;
+    this.#proxies = proxies;
     this.#programme = network.programme(pass);
   }
 
@@ -74,6 +85,7 @@ export class Hall {
   /** @param {AgendaItem[]} items */
   async #hear(items) {
     [this.#listed, this.#isCutOff] = [items, false];
+    this.#onFirstList?.();
     this.#booth?.hear(items);
     // A poll that has its key is fetched at once anyway, and its booth is given this record.
     await this.#programme.learn(items.filter(({ stage }) => stage === "Voting"), items);
@@ -160,52 +172,67 @@ export class Hall {
     this.#note([id]);
     this.#boothPoll = id;
     opening(); // the last poll's screen must not stay, with its buttons dead
-    if (!mayBeOfAnElection) return this.#enterBooth(id, known);
-    const learning = this.#programme.learn([{ id }], this.#listed, known.poll).then(() => {
+    if (!mayBeOfAnElection && !this.#proxies.areHeld) return this.#enterBooth(id, known);
+    const learning = this.#programme.learn([{ id }], this.#listed, known.poll).then(() => this.#sittingOf(id, known.poll)).then((sitting) => {
       if (this.#opening !== learning) return;
       this.#opening = undefined;
-      this.#enterBooth(id, known);
+      this.#enterBooth(id, known, sitting);
       this.#draw();
-    });
+    }, refused);
     this.#opening = learning;
   }
 
-  /** @type {(id: number, known: {poll?: Poll, isNew?: boolean}) => void} */
-  #enterBooth(id, { poll, isNew }) {
+  /** There is none unless the link holds proxies. @type {(id: number, given?: Poll) => Promise<Sitting | undefined>} */
+  async #sittingOf(id, given) {
+    if (!this.#proxies.areHeld) return undefined;
+    const election = this.#programme.electionOf(id);
+    const fetching = given ?? this.#programme.justFetched(id) ?? this.#network.poll(id, { onRetry: unreachable });
+    // A page that is loaded at a contest's address has no list yet, and a giver's contests are found in that.
+    const [poll] = await Promise.all([fetching, election && this.#firstList]);
+    if (poll.stage === "Voting") await Promise.race([this.#proxies.check(), pause(lookupWaitMs)]);
+    return this.#proxies.areHeld ? this.#proxies.sittingOf(poll, election, this.#listed) : undefined;
+  }
+
+  /** @type {(id: number, known: {poll?: Poll, isNew?: boolean}, sitting?: Sitting) => void} */
+  #enterBooth(id, { poll, isNew }, sitting) {
     const onWithdrawn = () => {
       this.#isWithdrawn = true;
       this.#draw();
     };
     /** @type {import("./election/contests.js").MakeBooth} */
-    const boothOf = (of, more) => {
+    const boothOf = (of, more, giver) => {
       // A record from before the list's last news would show a poll as about to open, or as open still.
       const fetched = this.#programme.justFetched(of);
       const isCurrent = !this.#listed.some((item) => item.id === of && item.stage !== fetched?.stage);
       const given = of === poll?.id ? poll : isCurrent ? fetched : undefined;
-      return new Booth(this.#network, { ...this.#holder, poll: of }, this.#pass, { poll: given, isNew, isInHall: true, onWithdrawn, ...more });
+      const { voter, pass } = giver ?? { voter: this.#holder, pass: this.#pass };
+      const ofGiver = giver && { onWithdrawn: () => (giver.isWithdrawn = true) };
+      return new Booth(this.#network, { ...voter, poll: of }, pass, { poll: given, isNew, isInHall: true, onWithdrawn, ...ofGiver, ...more });
     };
-    const election = this.#programme.electionOf(id);
+    const election = sitting ?? this.#programme.electionOf(id);
+    this.#isInElection = Boolean(this.#programme.electionOf(id));
     this.#booth = election ? new Contests(election, boothOf) : boothOf(id, {});
     this.#booth.enter();
   }
 
   /** A contest that was opened alone, for want of its details, is not its election. @param {Entry} entry */
   #isInBooth({ polls, isElection }) {
-    const isRightKind = this.#opening || (this.#booth && this.#booth instanceof Contests === Boolean(isElection));
+    const isRightKind = this.#opening || (this.#booth && this.#isInElection === Boolean(isElection));
     return Boolean(isRightKind) && polls.some(({ id }) => id === this.#boothPoll);
   }
 
   /** The polls that await this link's vote. */
   #due() {
-    const awaits = (/** @type {AgendaItem} */ { id, stage, opensMs }) => stage === "Voting" && opensMs <= now() && !this.#hasVoted(id);
-    return (this.#items ?? []).filter(({ polls }) => !this.#isWithdrawn && polls.some(awaits));
+    /** @type {(item: AgendaItem, isElection?: boolean) => boolean} */
+    const awaits = ({ id, stage, opensMs }, isElection) => stage === "Voting" && opensMs <= now() && (!this.#hasVoted(id) || (!isElection && this.#proxies.areDueIn(id)));
+    return (this.#items ?? []).filter(({ polls, isElection }) => !this.#isWithdrawn && polls.some((item) => awaits(item, isElection)));
   }
 
   /** A booth learns this from its poll. The list has only the roll to go by. */
   async #checkLink() {
     if (this.#isWithdrawn !== undefined) return;
     this.#isWithdrawn = false;
-    this.#isWithdrawn = await this.#network.isWithdrawn(this.#pass).catch(() => false);
+    [this.#isWithdrawn] = await Promise.all([this.#network.isWithdrawn(this.#pass).catch(() => false), this.#proxies.check()]);
     this.#draw();
   }
 
@@ -217,8 +244,7 @@ export class Hall {
 
   /** @param {number} poll */
   #hasVoted(poll) {
-    const { receipt, ballot } = new Drawer(this.#network, { ...this.#holder, poll }).read();
-    return Boolean(receipt) && !ballot;
+    return new Drawer(this.#network, { ...this.#holder, poll }).hasVoted();
   }
 
   /** @param {number} poll */

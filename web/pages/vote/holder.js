@@ -3,7 +3,7 @@
 
 import { h, notice, quoted } from "../common/dom.js";
 import { say, sayDate } from "../common/say.js";
-import { cover, setBanner } from "./frame.js";
+import { cover, live, setBanner } from "./frame.js";
 import { forgetPass, SeenLinks } from "./storage.js";
 import { votePath } from "./site.js";
 
@@ -28,6 +28,8 @@ export class Holder {
   /** @type {string | undefined} */
   #name;
   #isStanding = false;
+  /** @type {() => string[]} */
+  #givers = () => [];
 
   /**
    * @param {Network} network
@@ -41,9 +43,23 @@ export class Holder {
     const name = opened?.name && [...opened.name].slice(0, longestName).join("");
     if (opened) this.#seen.open(name);
     this.#name = name || this.#seen.read().name;
-    setBanner((/** @type {boolean} */ isBrief) => this.#banner(isBrief));
+    setBanner((/** @type {boolean} */ isBrief) => [this.#banner(isBrief), !isBrief && this.#proxyLine()]);
     // Opening a link ends a doubt, even if the storage is too full to note that.
     if (cameBack || (!opened && this.#seen.read().isInDoubt)) this.ask();
+  }
+
+  get name() {
+    return this.#name;
+  }
+
+  /** @param {() => string[]} givers */
+  showProxies(givers) {
+    this.#givers = givers;
+  }
+
+  #proxyLine() {
+    const names = () => this.#givers().map((name, i) => [i > 0 && " · ", quoted(name)]);
+    return this.#givers().length > 0 && live(() => names().length > 0 && h("p.muted.small", { id: "proxies" }, say("proxy.held"), " ", names()));
   }
 
   /** A page cannot know of links that were opened at another gateway's site, so anybody may give a name. @param {boolean} isBrief */

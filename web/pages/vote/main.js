@@ -5,6 +5,7 @@ import { isShowing, startFrame } from "./frame.js";
 import { Hall } from "./hall.js";
 import { Holder, showKnownName } from "./holder.js";
 import { preview } from "./preview.js";
+import { Proxies } from "./proxies.js";
 import * as screens from "./screens.js";
 import { addressOf, Drawer, forgetPass, readAddress, rememberLink, stateAt, voterInAddress } from "./storage.js";
 import { firstGateways, given } from "./site.js";
@@ -15,7 +16,7 @@ dropStrayTaps();
 let person, hall;
 
 async function start() {
-  const { voter, pass, opened } = readAddress();
+  const { voter, pass, proxies, opened } = readAddress();
   const [loaded] = performance.getEntriesByType("navigation");
   const roundTripMs = loaded && loaded.responseEnd - loaded.requestStart;
   const network = await connect({ ...firstGateways(), genesis: given.genesis, roundTripMs });
@@ -23,6 +24,7 @@ async function start() {
 
   const holder = pass && holderOf(pass);
   if (!voter && !holder) return screens.lookUp(Drawer.voters(network));
+  if (holder) for (const proxy of proxies) holderOf(proxy.pass); // a link that was cut short must not lose a vote in silence
   const named = voter ?? holder;
   if (holder) rememberLink(holder);
   // Back may have led here from another voter's link at another gateway, of which this site knows nothing.
@@ -37,7 +39,7 @@ async function start() {
   const usePass = () => (person = new Holder(network, holder, opened, cameBack));
   const enterHall = (poll) => {
     person.watchForOthers(Boolean(opened) && !cameBack);
-    hall = new Hall(network, holder, pass, person);
+    hall = new Hall(network, holder, pass, person, new Proxies(network, holder, proxies, person));
     return hall.enter(poll);
   };
   const onStandingRoll = (roll) => (roll.hasIssued(pass) ? enterHall() : Promise.reject(new Refusal("Ineligible", `roll ${roll.id} has no such pass`)));

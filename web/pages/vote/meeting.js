@@ -1,15 +1,15 @@
 // What only a standing roll's link shows: the list of its polls, and each one's result.
 
-import { facts, h, notice, quoted } from "../common/dom.js";
-import { canSay, say, sayDate, sayNumber } from "../common/say.js";
-import { toCarry } from "../form/motion.js";
+import { h, notice, quoted } from "../common/dom.js";
+import { figuresOf, verdictOf } from "../common/outcome.js";
+import { say, sayDate } from "../common/say.js";
 import { now } from "./clock.js";
 import { isShowing, live, show, tell } from "./frame.js";
 import { shown, shownResult } from "./texts.js";
 import { warningOf } from "./warning.js";
 import { resultsAddress } from "./site.js";
 
-/** @import { AgendaItem, QuestionResult, Result } from "../../module/quorumglass.js" */
+/** @import { AgendaItem, Result } from "../../module/quorumglass.js" */
 /** @typedef {AgendaItem & {isElection?: true, address: string, hasVoted: boolean, isDue: boolean}} Entry */
 
 /** @param {AgendaItem & {isElection?: true}} entry */
@@ -52,27 +52,6 @@ export function agenda(entries, isOneComing, leave) {
     live(list),
     h("button.wide", { id: "leave", onclick: leave }, say("agenda.leave")),
   ]);
-}
-
-/** @type {(question: QuestionResult, isQuorate?: boolean) => unknown[]} */
-function verdictOf({ carried, majority, base, winners = [], tied = [], funds, by_lot }, isQuorate = true) {
-  /** @type {(key: string, names: string[]) => unknown} */
-  const named = (key, names) => names.length > 0 && h("p", h("strong", say(key)), " ", names.map((name, i) => [i > 0 && " · ", quoted(name)]));
-  if (carried !== undefined) return [h("p.verdict", say(carried ? "result.carried" : "result.lost")), (majority || base) && h("p.small", toCarry({ majority, base }))];
-  return isQuorate ? [named(funds ? "result.funded" : "result.winners", winners), named("result.tied", tied), by_lot && h("p.small", say("result.byLot"))] : [];
-}
-
-/** A transferable vote's first preferences would mislead without its stages, which the result's own page has. @param {QuestionResult} question */
-function figuresOf({ kind, options, blank }) {
-  if (kind === "stv") return null;
-  /** @param {QuestionResult["options"][number]} row */
-  const figure = ({ total, mean, place = 0 }) => {
-    if (kind === "ranking") return say("result.place", { place });
-    if (kind !== "scale" && kind !== "number") return typeof total === "string" ? total : sayNumber(total);
-    return mean === undefined ? say("form.noAnswer") : say("result.mean", { mean: Math.round(100 * mean) / 100 });
-  };
-  const name = (/** @type {string} */ text) => (kind === "motion" && /^[A-Z]/.test(text) && canSay(`motion.${text}`) ? say(`motion.${text}`) : quoted(text));
-  return facts(...options.map((row) => [name(row.option), figure(row)]), blank && [say("pick.leftBlank"), sayNumber(blank)]);
 }
 
 /** @type {(result: Result, id?: string) => HTMLElement} */

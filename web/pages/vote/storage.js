@@ -6,6 +6,7 @@
 import { votePath } from "./site.js";
 
 const passKey = "quorumglass/pass";
+const proxiesKey = "quorumglass/proxies";
 const offeredKey = "quorumglass/offered";
 const latestKey = "quorumglass/latest";
 const languageKey = "quorumglass/language";
@@ -47,16 +48,24 @@ function fragmentOfAddress() {
   return fragment;
 }
 
-/** Returns the tab's pass and the voter in the address, and moves a pass out of the address bar. With a link that has just been opened, it gives {name} too. */
+/** Each is a pass, a tilde, and its giver's name. */
+function proxiesIn(fragment) {
+  return new URLSearchParams(fragment).getAll("proxy").map((proxy) => ({ pass: proxy.replace(/^(qg[\w-]+).*/s, "$1"), name: /~(.*)/s.exec(proxy)?.[1] ?? "" }));
+}
+
+/** Returns the tab's pass, its proxies and the voter in the address, and moves a pass out of the address bar. With a link that has just been opened, it gives {name} too. */
 export function readAddress() {
   const fragment = fragmentOfAddress();
   const voter = voterAt(fragment);
-  if (voter || !fragment) return { voter: successor() ?? voter, pass: attempt(() => sessionStorage.getItem(passKey)) };
+  if (voter || !fragment) return { voter: successor() ?? voter, pass: attempt(() => sessionStorage.getItem(passKey)), proxies: attempt(() => JSON.parse(sessionStorage.getItem(proxiesKey))) ?? [] };
   const pass = fragment.replace(/^(qg[\w-]+).*/, "$1"); // a sentence or a mail program may add to a link
+  const proxies = proxiesIn(fragment);
+  forgetPass(); // or the last link's proxies could stay, if the storage is full
   keepPass(pass);
+  if (proxies.length > 0) store("sessionStorage", proxiesKey, proxies);
   attempt(() => sessionStorage.removeItem(offeredKey));
   history.replaceState(null, "", votePath);
-  return { voter: null, pass, opened: { name: new URLSearchParams(fragment).get("name") } };
+  return { voter: null, pass, proxies, opened: { name: new URLSearchParams(fragment).get("name") } };
 }
 
 /** Returns the voter that the address names, unless it has a pass, or is left from an earlier link. */
@@ -83,6 +92,7 @@ export function keepPass(pass) {
 
 export function forgetPass() {
   attempt(() => sessionStorage.removeItem(passKey));
+  attempt(() => sessionStorage.removeItem(proxiesKey));
 }
 
 export function offeredPolls() {
@@ -237,6 +247,11 @@ export class Drawer {
 
   read() {
     return attempt(() => JSON.parse(localStorage.getItem(this.#key))) ?? {};
+  }
+
+  hasVoted() {
+    const { receipt, ballot } = this.read();
+    return Boolean(receipt) && !ballot;
   }
 
   #write(contents) {

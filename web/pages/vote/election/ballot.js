@@ -4,14 +4,14 @@ import { facts, h, quoted } from "../../common/dom.js";
 import { say, sayDate } from "../../common/say.js";
 import { answerList, fieldsOf, formOf } from "../../form/form.js";
 import { changingNotice, unseenOffer } from "../changing.js";
-import { banner, live, show } from "../frame.js";
+import { banner, live, redraw, show } from "../frame.js";
 import { castButton, cautionsOf, dock, doubtNotice, eyebrow, fingerprint, folded, logoOf, organiserOf, reviewButton, secrecyOf, standingIn, timing } from "../screens.js";
 import { shown } from "../texts.js";
 import { headOf } from "./desk.js";
 import { theOthers } from "./fates.js";
 
 /** @import { Desk } from "./desk.js" */
-/** @typedef {{election: import("../../../module/quorumglass.js").Election, all: Desk[], desks: Desk[]}} Ballot has all the member's contests, and those that are at the screen's step. */
+/** @typedef {{election: import("../proxies.js").Sitting, all: Desk[], desks: Desk[]}} Ballot has all the member's contests, and those that are at the screen's step. */
 
 /**
  * Divides what is said of each contest into what holds for all, which is said once, and the rest.
@@ -33,10 +33,23 @@ const timesOf = (desks) => divide(desks, ({ poll }) => [timing(poll)].flat());
 
 /** @type {(ballot: Ballot, desk: Desk) => HTMLElement} */
 const headingOf = ({ all }, desk) => h("h2.contest",
-  all.length > 1 && h("span.eyebrow", say("election.position", { number: all.indexOf(desk) + 1, count: all.length }), " "), quoted(desk.title));
+  all.length > 1 && h("span.eyebrow", say(desk.contest.whose ? "proxy.position" : "election.position", { number: all.indexOf(desk) + 1, count: all.length }), " "), quoted(desk.title));
 
 /** @type {(ballot: Ballot, isChange: boolean) => string} */
 const statusOf = ({ all }, isChange) => say(isChange ? "change.notCast" : all.some(({ view }) => view.name === "receipt") ? "election.notCast" : "notCast");
+
+/** Offers a holder's first answers in a poll for their other votes in it. @type {(desks: Desk[], desk: Desk) => HTMLElement | false} */
+function sameForAll(desks, desk) {
+  const [first, ...others] = desks.filter(({ id }) => id === desk.id);
+  const onclick = () => {
+    for (const { view } of others) {
+      for (const [i, entry] of first.view.draft.entries()) view.draft[i] = { ...JSON.parse(JSON.stringify(entry)), order: view.draft[i].order };
+      view.onChange();
+    }
+    redraw();
+  };
+  return first === desk && others.length > 0 && h("button.wide", { id: `c${desk.contest.place}-same`, type: "button", onclick }, say("proxy.same"));
+}
 
 /**
  * @param {Ballot} ballot
@@ -45,28 +58,28 @@ const statusOf = ({ all }, isChange) => say(isChange ? "change.notCast" : all.so
 export function questions(ballot, { onTouch, onSubmit, keep }) {
   const { desks } = ballot;
   const views = desks.map(({ view }) => view);
-  const [{ voter }] = views;
   const isChange = views.some((view) => view.keep);
   const ways = views.flatMap(({ goOn }) => goOn || []);
-  const aboutOf = () => divide(desks, ({ poll }) => [...organiserOf(poll), [say("poll.closes"), sayDate(poll.closesMs)], ...standingIn(poll, voter)]);
+  const aboutOf = () => divide(desks, ({ poll, view }) => [...organiserOf(poll), [say("poll.closes"), sayDate(poll.closesMs)], ...standingIn(poll, view.voter ?? views[0].voter)]);
   show("questions", () => {
     const { button, submit } = reviewButton(onSubmit);
     const [election, texts] = [headOf(ballot), views.map(({ poll }) => shown(poll))];
-    const cautions = divide(desks, ({ poll }) => cautionsOf(poll, voter));
+    const cautions = divide(desks, ({ poll, view }) => cautionsOf(poll, view.voter ?? views[0].voter));
     const fields = desks.map((desk, i) => {
       const { draft, onChange, fetchDetails } = views[i];
       const touched = () => {
         onChange();
         onTouch(desk);
       };
-      return fieldsOf(texts[i].questions, draft, { onChange: touched, fetchDetails, details: texts[i].details, prefix: `c${desk.contest.place}-`, title: desk.title });
+      return fieldsOf(texts[i].questions, draft, { onChange: touched, fetchDetails, details: texts[i].details, prefix: `c${desk.contest.place}-`, title: desk.contest.whose ? texts[i].title : desk.title });
     });
     const sections = desks.map((desk, i) => h("section.stack",
       headingOf(ballot, desk),
-      texts[i].description && h("p.description", { dir: "auto" }, texts[i].description),
+      !desk.contest.isAlone && texts[i].description && h("p.description", { dir: "auto" }, texts[i].description),
       live(() => [aboutOf().own[i].length > 0 && facts(...aboutOf().own[i]), timesOf(desks).own[i]]),
       cautions.own[i],
       fields[i].map((/** @type {{element: HTMLElement}} */ { element }) => element),
+      sameForAll(desks, desk),
       views[i].keep && desks.length > 1 && h("button.wide", { id: `c${desk.contest.place}-keep`, type: "button", onclick: views[i].keep }, say("election.keep")),
     ));
     return [
@@ -97,7 +110,7 @@ export function review(ballot, { cast, keep }) {
       h("h2", quoted(desk.title)),
       doubtNotice(views[i].doubt),
       live(() => timesOf(desks).own[i]),
-      answerList(shown(views[i].poll).questions, views[i].answers, desk.title),
+      answerList(shown(views[i].poll).questions, views[i].answers, shown(views[i].poll).title),
     )),
     dock(statusOf(ballot, views.some((view) => view.changesLeft < view.poll.changes)), banner(true), castButton(cast)),
     h("button.wide", { id: "change", onclick: views[0].change }, say("review.change")),

@@ -1,4 +1,4 @@
-// A member's contests as one ballot. Each has an ordinary booth, which casts, keeps and changes its vote.
+// A member's contests, and those of any proxies that they hold, as one ballot. Each has an ordinary booth, which casts, keeps and changes its vote.
 // This only chooses the one screen that they share, and passes each tap on to them all.
 
 import { newChangeCode } from "../../../module/quorumglass.js";
@@ -9,11 +9,12 @@ import { questions, review } from "./ballot.js";
 import { Desk } from "./desk.js";
 import { confirmation, sending, titlesOf } from "./fates.js";
 
-/** @import { AgendaItem, Election } from "../../../module/quorumglass.js" */
+/** @import { AgendaItem } from "../../../module/quorumglass.js" */
 /** @import { Booth } from "../booth.js" */
+/** @import { Giver, Sitting } from "../proxies.js" */
 /** @import { View } from "./desk.js" */
 
-/** @typedef {(poll: number, more: import("../visit.js").Circumstances) => Booth} MakeBooth */
+/** @typedef {(poll: number, more: import("../visit.js").Circumstances, giver?: Giver) => Booth} MakeBooth */
 
 /** The screen is that of the first of these at which any booth is. With none, it is the confirmation. */
 const steps = ["sending", "askForCode", "challenged", "questions", "review"];
@@ -31,7 +32,7 @@ export class Contests {
   #hasLeft = false;
 
   /**
-   * @param {Election} election
+   * @param {Sitting} election
    * @param {MakeBooth} boothOf
    */
   constructor(election, boothOf) {
@@ -57,7 +58,7 @@ export class Contests {
       desk.booth?.leave();
       // An open poll's booth soon has something to show. Any other may be slow to learn whether the link voted.
       const isPending = (items.find(({ id }) => id === poll.id) ?? poll).stage === "Voting";
-      const booth = this.#boothOf(poll.id, { screens: desk.screens, newCode });
+      const booth = this.#boothOf(poll.id, { screens: desk.screens, newCode }, desk.contest.giver);
       Object.assign(desk, { id: poll.id, view: { name: "opening" }, isPending, booth });
       booth.enter();
     }

@@ -13,7 +13,7 @@ import { shown } from "../texts.js";
  */
 export function headOf({ election, all }) {
   const polls = all.flatMap(({ poll }) => (poll ? shown(poll) : []));
-  const textOf = (/** @type {"title" | "description"} */ which) => polls.map((poll) => poll.election?.[which]).find((text) => text && text !== election[which]) ?? election[which];
+  const textOf = (/** @type {"title" | "description"} */ which) => polls.map((poll) => (all[0].contest.isAlone ? poll : poll.election)?.[which]).find((text) => text && text !== election[which]) ?? election[which];
   return { title: textOf("title"), description: textOf("description"), logo: polls.find(({ logo }) => logo)?.logo };
 }
 
@@ -30,7 +30,7 @@ export class Desk {
   id = 0;
 
   /**
-   * @param {import("../../../module/quorumglass.js").Contest} contest
+   * @param {import("../proxies.js").Vote} contest
    * @param {() => void} onChange
    */
   constructor(contest, onChange) {
@@ -66,6 +66,7 @@ export class Desk {
   }
 
   get title() {
-    return this.poll ? shown(this.poll).title : this.contest.title;
+    const { whose, isAlone } = this.contest;
+    return [whose?.(), !isAlone && (this.poll ? shown(this.poll).title : this.contest.title)].filter(Boolean).join(" · ");
   }
 }

@@ -74,7 +74,8 @@ function summaryOf(desks) {
   const counted = desks.filter(({ view, poll }) => view.name === "receipt" && !poll.failure).length;
   const isPart = counted > 0 && counted < desks.length && !fates.some(({ isUnsure }) => isUnsure);
   const screen = isPart ? "partly" : "mixed";
-  return { screen, tone: "warn", heading: say(`election.${screen}`), lead: say("election.counted", { counted, count: desks.length }), isAlike: false };
+  const of = desks[0].contest.whose ? "proxy" : "election";
+  return { screen, tone: "warn", heading: say(`${of}.${screen}`), lead: say(`${of}.counted`, { counted, count: desks.length }), isAlike: false };
 }
 
 /** One offer for all the contests that can be changed. @type {(desks: Desk[], change: (desks: Desk[]) => Promise<void>) => HTMLElement | false} */
@@ -88,11 +89,12 @@ function offerOf(desks, change) {
   return offered.length > 0 && changeCard({ isFinal, isOpen: open.length > 0, begin: () => change(open), code: codes[0], moreCodes, forgetCode });
 }
 
-/** @param {Desk[]} desks */
-function resultsOf(desks) {
+/** @param {Desk[]} all */
+function resultsOf(all) {
+  const desks = all.filter(({ id }, i) => all.findIndex((other) => other.id === id) === i); // a holder has several in one poll
   const awaited = (/** @type {boolean} */ isLocked) => {
     const which = desks.filter(({ news, poll }) => !news.result && news.isCounting && !poll.failure && Boolean(news.isLocked) === isLocked);
-    return which.length > 0 && notice("busy", say(isLocked ? "locked" : "counting"), titlesOf(which));
+    return which.length > 0 && notice("busy", say(isLocked ? "locked" : "counting"), !which[0].contest.whose && titlesOf(which));
   };
   return [awaited(false), awaited(true), desks.map(({ news: { result }, contest }) => result && resultCard(result, `c${contest.place}-result`))];
 }
