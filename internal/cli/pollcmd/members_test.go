@@ -1,0 +1,107 @@
+package pollcmd
+
+import (
+	"bytes"
+	"encoding/csv"
+	"image"
+	"image/png"
+	"strings"
+	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/cli/clitest"
+	"github.com/quorumglass/quorumglass/internal/cli/command"
+)
+
+const unionsExport = "\ufeffNo,Prénom,Nom,Courriel,Région,Langue,Adresse,Mobile\n" +
+	"001,Marie,Roy,roy@example.org,Nord,FR,1 rue Haute,+16135550001\n002,Jean,Roy,roy@example.org,Nord,EN,1 rue Haute,+16135550002\n" +
+	"003,Marie,Roy,,Sud,FR,9 rue Basse,+16135550003\n004,Marie,Roy,,Sud,EN,4 Low Street,+16135550004\n005,Luc,Li,li@example.org,Sud,FR,5 quai,+16135550005\n"
+
+const bilingualElection = `title: Elections
+roll: membres.csv
+member-column: "No"
+name-column: Prénom
+surname-column: Nom
+email-column: Courriel
+language-column: Langue
+postal-column: Adresse
+min-ballots: 1
+earliest-close: 0s
+logo: dot.png
+language: en
+translations:
+  fr: {Elections: Élections, President: Présidence, Nord: Le Nord}
+contests:
+  - {title: President, options: [{text: Ada, picture: dot.png}, Bram]}
+  - {title: Seat, for: {Région: Nord}, options: [Chen, Dara], translations: {fr: {Seat: Siège}}}
+`
+
+// byMember has a file's rows, each by its headings.
+func byMember(s *clitest.Shell, name string) map[string]map[string]string {
+	rows, err := csv.NewReader(strings.NewReader(strings.TrimPrefix(s.Read(name), "\ufeff"))).ReadAll()
+	if err != nil {
+		s.Fatal(err)
+	}
+	all := map[string]map[string]string{}
+	for _, row := range rows[1:] {
+		cells := map[string]string{}
+		for i, heading := range rows[0] {
+			cells[heading] = row[i]
+		}
+		all[cells["member"]] = cells
+	}
+	return all
+}
+
+func TestAUnionsOwnExportFromImportToProxies(t *testing.T) {
+	s := clitest.New(t)
+	var dot bytes.Buffer
+	png.Encode(&dot, image.NewGray(image.Rect(0, 0, 8, 8)))
+	s.Write("dot.png", dot.String())
+	s.Write("membres.csv", unionsExport)
+	s.Write("slip.yaml", strings.Replace(bilingualElection, "President: Présidence", "Presdent: Présidence", 1))
+	s.Refused(command.ExitUsage, `"Presdent"`, "election quote slip.yaml")
+	s.Write("election.yaml", bilingualElection)
+	s.Run("election create election.yaml --credentials links.csv")
+	first := byMember(s, "links.csv")
+	if row := first["003"]; len(first) != 5 || row["postal_1"] != "9 rue Basse" || row["language"] != "fr" || row["Mobile"] != "'+16135550003" {
+		t.Fatalf("the links are %v", first)
+	}
+	s.Run("poll draft copy.yaml --copy 2")
+	s.Run("poll voters 3 --letters seat.html")
+	s.Run("roll voters 1 --only no-address --letters letters.html")
+	for file, words := range map[string][]string{
+		"copy.yaml":    {"President: Présidence", "picture: data:image/png", "logo: data:image/png"},
+		"seat.html":    {"<h2>Siège</h2>", "<h2>Seat</h2>"},
+		"letters.html": {`lang="fr"`, "<h2>Élections</h2>", "9 rue Basse", "Dear <bdi>Marie Roy</bdi>", "4 Low Street"},
+	} {
+		for _, word := range words {
+			if !strings.Contains(s.Read(file), word) {
+				t.Errorf("%s lacks %s", file, word)
+			}
+		}
+	}
+
+	// The next export has been through a spreadsheet, which dropped the zeros. One has left, one has moved house, and one has an address of their own.
+	later := strings.NewReplacer("\n00", "\n", "Jean,Roy,roy@", "Jean,Roy,jean@", "9 rue Basse", "2 rue Neuve")
+	s.Write("later.csv", strings.ReplaceAll(later.Replace(strings.Replace(unionsExport, "005,Luc,Li,li@example.org,Sud,FR,5 quai,+16135550005\n", "", 1)), ",", ";"))
+	s.Says("roll update 1 later.csv --many --credentials new.csv", "0 joined, 1 left, and 1 got a new link", "same link: 1 member")
+	s.Says("roll voters 1 --csv", "003,fr,2 rue Neuve")
+	s.Refused(command.ExitRefused, "Revoked", "vote --poll 2 "+first["002"]["link"]+" Ada")
+	s.Run("vote --poll 2 " + byMember(s, "new.csv")["002"]["link"] + " Ada")
+
+	s.Refused(command.ExitUsage, "--open-polls-too", "roll proxy 1 3 1")
+	s.KilledOnceSent("roll proxy 1 3 1 --cap 1 --open-polls-too --credentials proxy.csv")
+	s.Says("roll proxy 1 3 1 --cap 1 --open-polls-too --credentials proxy.csv", "Marie Roy (001) votes for Marie Roy (003)")
+	s.Refused(command.ExitUsage, "--cap", "roll proxy 1 4 1 --open-polls-too")
+	proxy := byMember(s, "proxy.csv")["003"]
+	if proxy["email"] != "roy@example.org" || proxy["postal_1"] != "1 rue Haute" || !strings.HasPrefix(proxy["holders_link"], first["001"]["link"]+"&proxy="+proxy["credential"]) {
+		t.Errorf("the proxy is %v", proxy)
+	}
+	s.Refused(command.ExitRefused, "Revoked", "vote --poll 2 "+first["003"]["link"]+" Ada")
+	s.Run("vote --poll 2 " + proxy["link"] + " Bram")
+	s.Run("vote --poll 2 " + proxy["holders_link"] + " Ada")
+	s.Says("roll proxy 1 --end --credentials back.csv", "No proxy is held")
+	s.Refused(command.ExitRefused, "AlreadyVoted", "vote --poll 2 "+byMember(s, "back.csv")["003"]["link"]+" Ada")
+	s.Run("poll close 2")
+	s.Says("results 2 --wait --json", `"option":"Ada","total":2}`, `"option":"Bram","total":1}`)
+}
