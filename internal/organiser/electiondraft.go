@@ -238,6 +238,7 @@ func (d *Desk) reviewElection(ctx context.Context, c *client.Client, key ed25519
 	for _, warning := range draft.Warnings() {
 		review.Warnings = append(review.Warnings, sentence(warning))
 	}
+	review.Warnings = append(review.Warnings, untranslated(p.Plan, draft.Texts())...)
 	for i, quote := range quotes {
 		spec, voters := quote.Spec, draft.Requests[i].Voters
 		review.Voters = max(review.Voters, voters.Voters)

@@ -3,6 +3,7 @@ package organiser
 import (
 	"cmp"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
@@ -21,7 +22,7 @@ func guessReading(file string, sheet *roll.Sheet) Reading {
 	layout, _ := sheet.Layout(roll.Choice{}) // it returns what it found even so
 	if sheet.HasUnclearTop() {
 		top := strings.Join(sheet.Rows[0].Cells, " ")
-		layout.Header = likelyHeading.MatchString(top) && !strings.Contains(top, "@")
+		layout.Header = (likelyHeading.MatchString(top) || slices.ContainsFunc(sheet.Rows[0].Cells, forenameHeading.MatchString)) && !strings.Contains(top, "@")
 	}
 	var forename, surname int
 	for i, heading := range sheet.Rows[0].Cells {

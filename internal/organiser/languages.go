@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/display"
@@ -20,6 +21,14 @@ func (d *Desk) Texts(id string) ([]string, error) {
 	p, err := d.db.Polls.Get(id)
 	if err != nil {
 		return nil, err
+	}
+	if p.IsElection {
+		c, key, err := d.account()
+		if err != nil {
+			return nil, err
+		}
+		draft, err := d.draftElection(p, c.Genesis(), key, time.Now())
+		return distinct(draft.Texts()), err
 	}
 	spec := &api.JobSpec{Title: p.Plan.Title, Description: p.Plan.Description, Organiser: p.Plan.Organiser}
 	if spec.Questions, err = plan.Questions(p.Plan.Questions); err != nil {

@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/net/client/election"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
@@ -46,10 +45,7 @@ func checkPhrases(book organising.Phrasebook, texts []string) error {
 }
 
 func checkElectionPhrases(e *plan.Election, d *election.Draft) error {
-	var texts []string
-	for _, r := range d.Requests {
-		texts = append(texts, organising.Texts(r.Spec, r.Details, &api.Election{Title: d.Title, Description: d.Description})...)
-	}
+	texts := d.Texts()
 	for _, contest := range e.Contests {
 		if err := checkPhrases(contest.Poll.Translations, texts); err != nil {
 			return err

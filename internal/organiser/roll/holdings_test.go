@@ -16,7 +16,7 @@ func TestTheWeightsOfOneAddressAreAddedUpOnlyOnRequest(t *testing.T) {
 		want  string
 	}{
 		{flats, false, "row 3: A@example.org is also in row 1"},
-		{flats, true, "[{1 Flat 1 a@example.org 200 East} {2 Flat 2 b@example.org 200 West}]"},
+		{flats, true, fmt.Sprint(roll.Roll{{Row: 1, Name: "Flat 1", Email: "a@example.org", Weight: 200, Group: "East"}, {Row: 2, Name: "Flat 2", Email: "b@example.org", Weight: 200, Group: "West"}})},
 		{flats + ";Flat 4,b@example.org,1,East", true, "row 4: its weight cannot be added to that of row 2"},
 		{flats + ";Flat 4,b@example.org,none,West", true, "row 4: the weight"},
 		{flats + ";Flat 4,b@example.org,11258999068426,West", true, "add up to more than the limit"},

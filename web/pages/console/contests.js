@@ -6,6 +6,8 @@ import { card } from "../explorer/parts.js";
 import { get, Problem, saveOver, ticket } from "./api.js";
 import { button, confirm, dialog, editing } from "./controls.js";
 import { fitNotice } from "./fit.js";
+import { languagesCard } from "./languages.js";
+import { pictureField } from "./pictures.js";
 import { allSaved, saveSoon } from "./saving.js";
 import { questionList, settingsCard } from "./write.js";
 
@@ -159,6 +161,7 @@ export async function contestsTab({ poll: { id, plan, versions }, path }) {
         edit.text("title", "Title", "", { placeholder: "Elections 2027" }),
         edit.prose("description", "Introduction (optional)", ""),
         h("div.fields", edit.text("organiser", "Who is asking", "", {}), edit.text("contact", "How voters can reach you", "", {})),
+        pictureField(plan, "logo", "poll-logo", changed),
         h("p.muted.small", "Each member gets one link, and sees only the contests that they may vote in. All that you write on this page becomes public at the launch.")),
       list,
       h("div.actions",
@@ -169,5 +172,5 @@ export async function contestsTab({ poll: { id, plan, versions }, path }) {
     h("div.stack", settingsCard(plan, changed, roll.weighted && [
       edit.tick("unweighted", "Count each member once, in every contest", ""),
       edit.tick("votes_may_show", "Votes may show.", "Needed if the weights are unequal."),
-    ])));
+    ]), languagesCard(plan, path, changed)));
 }

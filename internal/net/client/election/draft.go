@@ -58,6 +58,17 @@ func (d *Draft) Closes() time.Time {
 	return time.UnixMilli(first)
 }
 
+// Texts is [organising.Texts] for all its contests. It is empty of nil.
+func (d *Draft) Texts() (texts []string) {
+	if d == nil {
+		return nil
+	}
+	for _, r := range d.Requests {
+		texts = append(texts, organising.Texts(r.Spec, r.Details, &api.Election{Title: d.Title, Description: d.Description})...)
+	}
+	return texts
+}
+
 // Warnings name the contests that will fail even if all their present voters vote, and the groups that are left out.
 func (d *Draft) Warnings() (warnings []string) {
 	for _, r := range d.Requests {
