@@ -63,7 +63,7 @@ func (i *issuer) links(v Voter) (link, second string) {
 	for _, giver := range v.Holds {
 		if !i.LacksLink(giver) {
 			pass := derivePass(i.client, i.registrar, i.Job, giver)
-			link, second = organising.WithProxy(link, pass, giver.Salutation()), organising.WithProxy(second, pass, giver.Salutation())
+			link, second = organising.WithProxy(link, pass, giver.AsGiver()), organising.WithProxy(second, pass, giver.AsGiver())
 		}
 	}
 	return link, second

@@ -98,7 +98,7 @@ func TestARealRollInTwoLanguagesWithProxies(t *testing.T) {
 	holder.prefer("fr")
 	holder.do(chromedp.Navigate(links[0]))
 	holder.await("h1", "La cuisine")
-	holder.wantTexts(contestTitles, "Votre propre vote", "Procuration de Marie Roy", "Procuration de Luc Li")
+	holder.wantTexts(contestTitles, "Votre propre vote", "Procuration de Marie Roy (003)", "Procuration de Luc Li (004)")
 	holder.wantTexts("#c1-q0 .option", "Salade", "Soupe")
 	holder.wantPictures(4)
 	holder.click(input("c0-q0", 1), "#c0-same", input("c2-q0", 0))
@@ -110,6 +110,8 @@ func TestARealRollInTwoLanguagesWithProxies(t *testing.T) {
 	holder.awaitScreen("counted")
 	holder.inspect("holder-counted")
 
+	o.click("#tab-turnout")
+	o.await("main", "3 of 6 voters")
 	o.click("#close-early", "#confirm")
 	holder.await("#c0-result", "Soupe")
 	holder.inspect("holder-result")

@@ -132,7 +132,7 @@ func (f *passFile) sign(voters []rollchange.Member) signedRows {
 		link, second := organising.Links(f.sites, pass)
 		h, isHeld := f.holders[v.ID]
 		if isHeld { // so that no mail merge sends it to the giver
-			v.Name, v.Email, v.Profile = h.Salutation()+" for "+v.Salutation(), h.Email, h.Profile
+			v.Name, v.Email, v.Profile = h.Salutation()+" for "+v.AsGiver(), h.Email, h.Profile
 			link, second = organising.NamedLink(link, v.Name), organising.NamedLink(second, v.Name)
 		}
 		row := f.row(fmt.Sprint(pass.Serial), roll.EscapeFormula(v.Name), roll.FormatWeight(v.Weight, f.register.Decimals()), pass.Text(), link, second, roll.EscapeFormula(v.Email), roll.EscapeFormula(v.Group))

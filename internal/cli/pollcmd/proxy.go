@@ -142,7 +142,7 @@ func holdersIn(register *organiser.Register, sites []string) (map[uint32]holder,
 		if links[id] == "" {
 			links[id], _ = organising.Links(sites, register.Pass(proxy.Holder))
 		}
-		links[id] = organising.WithProxy(links[id], register.Pass(proxy.Giver), proxy.Giver.Salutation())
+		links[id] = organising.WithProxy(links[id], register.Pass(proxy.Giver), proxy.Giver.AsGiver())
 	}
 	for _, proxy := range all.Held {
 		holders[proxy.Giver.ID] = holder{proxy.Holder.Voter, links[proxy.Holder.ID]}

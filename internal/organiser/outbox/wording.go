@@ -133,7 +133,7 @@ func Fill(p *store.Poll, text store.Text, language string, v store.Voter, link, 
 	}
 	var held []string
 	for _, giver := range v.Holds {
-		held = append(held, giver.Salutation())
+		held = append(held, giver.AsGiver())
 	}
 	title, organiser := say(spec.GetTitle()), say(spec.GetOrganiser())
 	second, opens := cmp.Or(second, link), time.UnixMilli(max(spec.GetOpensMs(), p.Job.GetRequested().GetTimeMs()))

@@ -70,6 +70,14 @@ func (v Voter) Label() string {
 // Salutation is what their own page and letter call them.
 func (v Voter) Salutation() string { return cmp.Or(v.Name, v.Email, v.MemberNo) }
 
+// AsGiver is what the holder of their proxy sees, who may hold a namesake's too.
+func (v Voter) AsGiver() string {
+	if v.MemberNo != "" {
+		return fmt.Sprintf("%.40s (%s)", v.Salutation(), v.MemberNo)
+	}
+	return v.Salutation()
+}
+
 // Likeness is the same for names that differ only in case, accents, punctuation or the order of their words.
 func (v Voter) Likeness() string {
 	bare := strings.Map(func(r rune) rune {

@@ -47,7 +47,7 @@ function shareView(job, view, draw, reader) {
     Object.assign(view, await check(Number(location.pathname.split("/").pop()), counted, job, reader.presentation));
     draw();
   };
-  const heading = (when) => h("div.heading", logo && h("img.logo", { src: logo, alt: "" }), h("h1", quoted(titleOf(job.id, title))), h("p.muted", organiser && [quoted(organiser), " · "], when));
+  const heading = (when) => h("div.heading", logo && h("img.logo", { src: logo, alt: true }), h("h1", quoted(titleOf(job.id, title))), h("p.muted", organiser && [quoted(organiser), " · "], when));
   const record = (words) => h("a", { href: `/polls/${Number(job.id)}` }, words);
   document.title = titleOf(job.id, title);
   if (!reader.isEnglish) return [heading(timeOf(job)), translatedOutcome(job, result, view, verify), h("p.muted.small", record(say("share.record")))];
