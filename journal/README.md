@@ -206,6 +206,7 @@ before this repository and is not in it.
 | [dropping-history](dropping-history.md) | the horizon, and how a reader knows that only bundles are missing |
 | [mail-for-providers](mail-for-providers.md) | OAuth, throttling, greylisting and a daily budget |
 | [sign-in](sign-in.md) | who is a member, and why the site keeps no session |
+| [a-team](a-team.md) | roles, the one road for links, a log that a restore cannot shorten, two editors, and attendance |
 | [callbacks](callbacks.md) | a signed call at a poll's end, with the ledger as its queue |
 | [a-polls-life](a-polls-life.md) | moving a close once, and a meeting's result within five seconds |
 | [changing-a-roll](changing-a-roll.md) | changes of many writes, a lost register, and who a poll's voters were |

@@ -166,7 +166,7 @@ func TestATeamHoldsAWeightedMeeting(t *testing.T) {
 		must(t, o.castIn(3, links[i], 0))
 	}
 	chair.click("#to-roll", "#screen-0")
-	room.await(".room:has(#motion-turnout)", "AdvanceVoting is open3 of 6")
+	room.await(".room:has(#motion-turnout)", "AdvanceThat the dues riseVoting is open3 of 6")
 	chair.click("#close-voting", "#confirm")
 	room.await("#answers", "over half of the 24 on the roll")
 	room.photograph("room-advance")

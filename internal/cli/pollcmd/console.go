@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -47,7 +48,11 @@ at your OpenID provider.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			secret := newPassphrase(cmd)
 			return WithDesk(dir, secret.keys(), func(desk *organiser.Desk, dir string) error {
-				desk.LinkTo(linkTo)
+				if desk.LinkTo(linkTo); len(linkTo) > 0 { // whoever serves those pages can read the links
+					if err := desk.LogAction("", "had links lead to "+strings.Join(linkTo, " and "), ""); err != nil {
+						return err
+					}
+				}
 				if sharing.Signin.URL != "" {
 					return sharing.serve(cmd, desk, dir, secret.text)
 				}

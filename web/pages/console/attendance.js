@@ -42,7 +42,7 @@ function deskCard(roll, path) {
     return [
       h("div.filters", { role: "group", "aria-label": "Which members" }, selections.map(([selection, name]) =>
         h("button", { id: `only-${selection || "all"}`, onclick: change({ selection, page: 0 }), "aria-pressed": String(selection === view.selection) }, name))),
-      h("div.door", table("Members", [
+      h("div.folds.door", table("Members", [
         ["Member", (/** @type {Attendee} */ member) => h("div.who", h("strong", quoted(labelOf(member))),
           [member.member_no, member.email].filter((text) => text && text !== labelOf(member)).map((text) => h("span", quoted(text))))],
         roll.weighted && ["Weight", (/** @type {Attendee} */ { weight }) => weighed(weight, roll.weight_decimals), ".wide"],

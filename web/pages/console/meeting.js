@@ -7,7 +7,7 @@ import { card, table } from "../explorer/parts.js";
 import { api, get } from "./api.js";
 import { attempt, button, closeDialog, confirm, dialog, editing, form, go, live } from "./controls.js";
 import { stagePill, titleOf } from "./polls.js";
-import { isClosing, isUnderWay, meetingPaceMs, progressOf, readMeeting, resultReader } from "./room.js";
+import { isClosing, isUnderWay, meetingPaceMs, onlyQuestionOf, progressOf, readMeeting, resultReader } from "./room.js";
 import { attendanceFigures, isTaken, quorateNotice, readAttendance, staleNotice } from "./present.js";
 import { may } from "./rights.js";
 import { forgetDraft } from "./saving.js";
@@ -35,7 +35,7 @@ export async function meetingTab({ poll: roll, path }) {
   const floor = live(async () => {
     const { current, alsoOpen } = await readMeeting(roll.id);
     return current && Promise.all([current, ...alsoOpen].map(async (poll, i) =>
-      card(h("span.motion", titleOf(poll)), null, await progressOf(poll, readResult), chairsControls(roll, poll, i > 0 ? `-${i}` : ""))));
+      card(h("span.motion", titleOf(poll)), null, onlyQuestionOf(poll), await progressOf(poll, readResult), chairsControls(roll, poll, i > 0 ? `-${i}` : ""))));
   }, meetingPaceMs);
   return h("div.columns",
     h("div.stack", { id: "meeting" }, floor, live(async () => agendaCard(roll, await polls())), next, live(async () => votesCard(await polls(), readResult))),
@@ -125,7 +125,7 @@ function motionForm(roll, last) {
     h("details", h("summary", { id: "more" }, "Rules"), h("div.stack",
       edit.text("quorum", "Quorum of this vote (optional)", "The votes that must be cast: a number, or a share of the members' such as 50%.", {}),
       edit.number("min_ballots", "Fewest votes for a result", "If empty: ten; half of under 20 members, but at least 3; a twentieth of over 200, up to 100.", ""),
-      edit.tick("locked", "Lock the result.", "Only you can read it until you release it."),
+      edit.tick("locked", "Lock the result.", "The room and the public do not see it until you release it."),
       roll.weighted && [edit.tick("unweighted", "Count each member once", ""), edit.tick("votes_may_show", "Votes may show.", "Needed if the weights are unequal.")])));
   const later = h("button", { id: "add-motion", type: "button", onclick: () => element.reportValidity() && attempt(later, async () => void (await save())) }, "Add to the agenda");
   element.querySelector(".actions").append(later);

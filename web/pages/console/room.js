@@ -82,6 +82,11 @@ export async function progressOf(poll, readResult) {
   ];
 }
 
+/** A motion's text is its title, but a poll that is put on the screen may have both. @param {Status} poll */
+export function onlyQuestionOf({ title, plan: { questions } }) {
+  return questions?.length === 1 && questions[0].text !== title && h("p", quoted(questions[0].text));
+}
+
 /** @param {string} id */
 export async function roomPage(id) {
   const readResult = resultReader();
@@ -90,6 +95,7 @@ export async function roomPage(id) {
     if (!current) return [h("h2.motion", "No vote is open yet"), isTaken(attendance) && attendanceFigures(attendance), h("p.muted", "Open your link now. Each motion appears there when voting opens.")];
     return [
       h("h2.motion", quoted(current.title)),
+      onlyQuestionOf(current),
       await progressOf(current, readResult),
       current.stage === "open" && (current.trouble ? notice("warn", "This count may be out of date") : h("p.muted", "Open your link to vote.")),
       isTaken(attendance) && attendanceLine(attendance),

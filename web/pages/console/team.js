@@ -12,7 +12,7 @@ const roles = [
   ["scrutineer", "Scrutineer", "Reads the roll, the turnout, results and the log. Changes nothing, and sees no link."],
   ["help desk", "Help desk", "Sends a member's link again, to the address on the roll, and checks members in. Sees no link."],
   ["deputy", "Deputy", "Writes, launches and runs polls. Can see, save and replace links, which the log records."],
-  ["owner", "Owner", "Does all that, gives roles, and has the mail server, the keys and the backups."],
+  ["owner", "Owner", "Does everything. Only an owner gives roles, chooses the mail server, and saves backups."],
 ];
 const choices = roles.map(([role, name]) => [role, name]);
 
@@ -65,8 +65,7 @@ function newcomerForm() {
 
 export function teamPage() {
   const list = live(async () => table("The team", [
-    ["Who", (/** @type {Person} */ { name }) => h("div.who", h("strong", quoted(name)))],
-    ["Role", (/** @type {Person} */ { role }) => roleName(role)],
+    ["Who", (/** @type {Person} */ { name, role }) => h("div.who", h("strong", quoted(name)), h("span", roleName(role)))],
     [h("span.unseen", "Change"), (/** @type {Person} */ person) => may("own") && button(`role-${person.name}`, ".slight", ["Change…", person.name], () => roleDialog(person)), ".end"],
   ], await get("team", undefined), "Nobody has a role yet."));
   return [
