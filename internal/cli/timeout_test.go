@@ -75,6 +75,7 @@ func TestEveryCommandKeepsItsTimeoutWithTooFewSigners(t *testing.T) {
 		"settings show", "settings propose other.json", "settings submit next.json",
 		"handover plan later" + seat, "handover submit roster/charter.json",
 		"operator status --keys " + s.Network.Operators[0].KeysDir, "operator leave --keys " + s.Network.Operators[1].KeysDir,
+		"operator name Shed --keys " + s.Network.Operators[2].KeysDir, "pages export site", "pages check " + site.URL,
 	}
 	var running sync.WaitGroup
 	for _, line := range lines {

@@ -100,7 +100,7 @@ type Keepers struct {
 func (g *Genesis) KeepersUnder(s Settings) Keepers {
 	k := Keepers{
 		Alone: g.era == nil && strings.HasSuffix(g.Name, AloneMark), PartiesOnly: s.PartiesOnly,
-		replicas: map[string]int{}, operators: map[string]int{}, forkers: 2*g.Signers - len(g.Replicas),
+		Names: []string{}, replicas: map[string]int{}, operators: map[string]int{}, forkers: 2*g.Signers - len(g.Replicas),
 	}
 	for _, replica := range g.Replicas {
 		if name := s.PartyOf(replica.Key).Name; name == "" {
