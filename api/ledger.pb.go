@@ -1630,8 +1630,11 @@ type WatchJobsRequest struct {
 	AfterPart *WatchPart `protobuf:"bytes,9,opt,name=after_part,json=afterPart,proto3" json:"after_part,omitempty"`
 	// With brief: a proof leaves out the leaves that this stream has proved of its job, but never the last one.
 	OnlyNewLeaves bool `protobuf:"varint,10,opt,name=only_new_leaves,json=onlyNewLeaves,proto3" json:"only_new_leaves,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With operator: in a rush, news of a total may wait for up to 2 s, while the job has no use for this
+	// member's share. A response's revision does not cover such news, so the watch cannot be resumed.
+	OnlyWhenNeeded bool `protobuf:"varint,11,opt,name=only_when_needed,json=onlyWhenNeeded,proto3" json:"only_when_needed,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WatchJobsRequest) Reset() {
@@ -1730,6 +1733,13 @@ func (x *WatchJobsRequest) GetAfterPart() *WatchPart {
 func (x *WatchJobsRequest) GetOnlyNewLeaves() bool {
 	if x != nil {
 		return x.OnlyNewLeaves
+	}
+	return false
+}
+
+func (x *WatchJobsRequest) GetOnlyWhenNeeded() bool {
+	if x != nil {
+		return x.OnlyWhenNeeded
 	}
 	return false
 }
@@ -3295,7 +3305,7 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x10ListJobsResponse\x12'\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x13.quorumglass.v1.JobR\x04jobs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12*\n" +
-	"\x11complete_since_ms\x18\x03 \x01(\x03R\x0fcompleteSinceMs\"\xd8\x02\n" +
+	"\x11complete_since_ms\x18\x03 \x01(\x03R\x0fcompleteSinceMs\"\x82\x03\n" +
 	"\x10WatchJobsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\fR\boperator\x12%\n" +
@@ -3310,7 +3320,8 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"after_part\x18\t \x01(\v2\x19.quorumglass.v1.WatchPartR\tafterPart\x12&\n" +
 	"\x0fonly_new_leaves\x18\n" +
-	" \x01(\bR\ronlyNewLeaves\"[\n" +
+	" \x01(\bR\ronlyNewLeaves\x12(\n" +
+	"\x10only_when_needed\x18\v \x01(\bR\x0eonlyWhenNeeded\"[\n" +
 	"\tWatchPart\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12\x19\n" +

@@ -834,6 +834,96 @@ func (x *SubmitWorkResponse) GetVerdicts() []Reason {
 	return nil
 }
 
+type SubmitTotalsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 64.
+	Totals        []*SubmitTotalRequest `protobuf:"bytes,1,rep,name=totals,proto3" json:"totals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmitTotalsRequest) Reset() {
+	*x = SubmitTotalsRequest{}
+	mi := &file_quorumglass_v1_work_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitTotalsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitTotalsRequest) ProtoMessage() {}
+
+func (x *SubmitTotalsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_work_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitTotalsRequest.ProtoReflect.Descriptor instead.
+func (*SubmitTotalsRequest) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SubmitTotalsRequest) GetTotals() []*SubmitTotalRequest {
+	if x != nil {
+		return x.Totals
+	}
+	return nil
+}
+
+type SubmitTotalsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each, whether SubmitTotal would have succeeded.
+	Taken         []bool `protobuf:"varint,1,rep,packed,name=taken,proto3" json:"taken,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmitTotalsResponse) Reset() {
+	*x = SubmitTotalsResponse{}
+	mi := &file_quorumglass_v1_work_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitTotalsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitTotalsResponse) ProtoMessage() {}
+
+func (x *SubmitTotalsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_work_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitTotalsResponse.ProtoReflect.Descriptor instead.
+func (*SubmitTotalsResponse) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SubmitTotalsResponse) GetTaken() []bool {
+	if x != nil {
+		return x.Taken
+	}
+	return nil
+}
+
 type AwaitSharesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -845,7 +935,7 @@ type AwaitSharesRequest struct {
 
 func (x *AwaitSharesRequest) Reset() {
 	*x = AwaitSharesRequest{}
-	mi := &file_quorumglass_v1_work_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +947,7 @@ func (x *AwaitSharesRequest) String() string {
 func (*AwaitSharesRequest) ProtoMessage() {}
 
 func (x *AwaitSharesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_work_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +960,7 @@ func (x *AwaitSharesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitSharesRequest.ProtoReflect.Descriptor instead.
 func (*AwaitSharesRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{12}
+	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AwaitSharesRequest) GetJob() uint64 {
@@ -899,7 +989,7 @@ type AwaitSharesResponse struct {
 
 func (x *AwaitSharesResponse) Reset() {
 	*x = AwaitSharesResponse{}
-	mi := &file_quorumglass_v1_work_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1001,7 @@ func (x *AwaitSharesResponse) String() string {
 func (*AwaitSharesResponse) ProtoMessage() {}
 
 func (x *AwaitSharesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_work_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1014,7 @@ func (x *AwaitSharesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitSharesResponse.ProtoReflect.Descriptor instead.
 func (*AwaitSharesResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{13}
+	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AwaitSharesResponse) GetShares() []*Share {
@@ -957,7 +1047,7 @@ type Work_Piece struct {
 
 func (x *Work_Piece) Reset() {
 	*x = Work_Piece{}
-	mi := &file_quorumglass_v1_work_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1059,7 @@ func (x *Work_Piece) String() string {
 func (*Work_Piece) ProtoMessage() {}
 
 func (x *Work_Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_work_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1114,7 @@ type StoreWorkRequest_Piece struct {
 
 func (x *StoreWorkRequest_Piece) Reset() {
 	*x = StoreWorkRequest_Piece{}
-	mi := &file_quorumglass_v1_work_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1126,7 @@ func (x *StoreWorkRequest_Piece) String() string {
 func (*StoreWorkRequest_Piece) ProtoMessage() {}
 
 func (x *StoreWorkRequest_Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_work_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1160,7 @@ var File_quorumglass_v1_work_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_work_proto_rawDesc = "" +
 	"\n" +
-	"\x19quorumglass/v1/work.proto\x12\x0equorumglass.v1\x1a\x1bquorumglass/v1/ledger.proto\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x1bquorumglass/v1/writes.proto\"\xd2\x02\n" +
+	"\x19quorumglass/v1/work.proto\x12\x0equorumglass.v1\x1a\x1bquorumglass/v1/intake.proto\x1a\x1bquorumglass/v1/ledger.proto\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x1bquorumglass/v1/writes.proto\"\xd2\x02\n" +
 	"\x04Work\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x122\n" +
 	"\x06pieces\x18\x02 \x03(\v2\x1a.quorumglass.v1.Work.PieceR\x06pieces\x12.\n" +
@@ -1135,7 +1225,11 @@ const file_quorumglass_v1_work_proto_rawDesc = "" +
 	"\x04work\x18\x01 \x01(\v2\x14.quorumglass.v1.WorkR\x04work\x12\x18\n" +
 	"\alasting\x18\x02 \x01(\fR\alasting\"H\n" +
 	"\x12SubmitWorkResponse\x122\n" +
-	"\bverdicts\x18\x01 \x03(\x0e2\x16.quorumglass.v1.ReasonR\bverdicts\"<\n" +
+	"\bverdicts\x18\x01 \x03(\x0e2\x16.quorumglass.v1.ReasonR\bverdicts\"Q\n" +
+	"\x13SubmitTotalsRequest\x12:\n" +
+	"\x06totals\x18\x01 \x03(\v2\".quorumglass.v1.SubmitTotalRequestR\x06totals\",\n" +
+	"\x14SubmitTotalsResponse\x12\x14\n" +
+	"\x05taken\x18\x01 \x03(\bR\x05taken\"<\n" +
 	"\x12AwaitSharesRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\"\\\n" +
@@ -1146,10 +1240,11 @@ const file_quorumglass_v1_work_proto_rawDesc = "" +
 	"\x05Carry\x12\x1c.quorumglass.v1.CarryRequest\x1a\x1d.quorumglass.v1.CarryResponse0\x01\x12J\n" +
 	"\aCombine\x12\x1e.quorumglass.v1.CombineRequest\x1a\x1f.quorumglass.v1.CombineResponse\x12P\n" +
 	"\tStoreWork\x12 .quorumglass.v1.StoreWorkRequest\x1a!.quorumglass.v1.StoreWorkResponse\x12R\n" +
-	"\bReadWork\x12\x1f.quorumglass.v1.ReadWorkRequest\x1a .quorumglass.v1.ReadWorkResponse\"\x03\x90\x02\x012h\n" +
+	"\bReadWork\x12\x1f.quorumglass.v1.ReadWorkRequest\x1a .quorumglass.v1.ReadWorkResponse\"\x03\x90\x02\x012\xc3\x01\n" +
 	"\x11WorkIntakeService\x12S\n" +
 	"\n" +
-	"SubmitWork\x12!.quorumglass.v1.SubmitWorkRequest\x1a\".quorumglass.v1.SubmitWorkResponse2k\n" +
+	"SubmitWork\x12!.quorumglass.v1.SubmitWorkRequest\x1a\".quorumglass.v1.SubmitWorkResponse\x12Y\n" +
+	"\fSubmitTotals\x12#.quorumglass.v1.SubmitTotalsRequest\x1a$.quorumglass.v1.SubmitTotalsResponse2k\n" +
 	"\fShareService\x12[\n" +
 	"\vAwaitShares\x12\".quorumglass.v1.AwaitSharesRequest\x1a#.quorumglass.v1.AwaitSharesResponse\"\x03\x90\x02\x01B(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
 
@@ -1166,7 +1261,7 @@ func file_quorumglass_v1_work_proto_rawDescGZIP() []byte {
 }
 
 var file_quorumglass_v1_work_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quorumglass_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_quorumglass_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_quorumglass_v1_work_proto_goTypes = []any{
 	(CarryResponse_Step)(0),        // 0: quorumglass.v1.CarryResponse.Step
 	(*Work)(nil),                   // 1: quorumglass.v1.Work
@@ -1181,55 +1276,61 @@ var file_quorumglass_v1_work_proto_goTypes = []any{
 	(*ReadWorkResponse)(nil),       // 10: quorumglass.v1.ReadWorkResponse
 	(*SubmitWorkRequest)(nil),      // 11: quorumglass.v1.SubmitWorkRequest
 	(*SubmitWorkResponse)(nil),     // 12: quorumglass.v1.SubmitWorkResponse
-	(*AwaitSharesRequest)(nil),     // 13: quorumglass.v1.AwaitSharesRequest
-	(*AwaitSharesResponse)(nil),    // 14: quorumglass.v1.AwaitSharesResponse
-	(*Work_Piece)(nil),             // 15: quorumglass.v1.Work.Piece
-	(*StoreWorkRequest_Piece)(nil), // 16: quorumglass.v1.StoreWorkRequest.Piece
-	(*SignedWrite)(nil),            // 17: quorumglass.v1.SignedWrite
-	(*Share)(nil),                  // 18: quorumglass.v1.Share
-	(Reason)(0),                    // 19: quorumglass.v1.Reason
-	(*GetBlobsRequest)(nil),        // 20: quorumglass.v1.GetBlobsRequest
-	(*GetSlicesRequest)(nil),       // 21: quorumglass.v1.GetSlicesRequest
-	(*GetBlobsResponse)(nil),       // 22: quorumglass.v1.GetBlobsResponse
-	(*GetSlicesResponse)(nil),      // 23: quorumglass.v1.GetSlicesResponse
+	(*SubmitTotalsRequest)(nil),    // 13: quorumglass.v1.SubmitTotalsRequest
+	(*SubmitTotalsResponse)(nil),   // 14: quorumglass.v1.SubmitTotalsResponse
+	(*AwaitSharesRequest)(nil),     // 15: quorumglass.v1.AwaitSharesRequest
+	(*AwaitSharesResponse)(nil),    // 16: quorumglass.v1.AwaitSharesResponse
+	(*Work_Piece)(nil),             // 17: quorumglass.v1.Work.Piece
+	(*StoreWorkRequest_Piece)(nil), // 18: quorumglass.v1.StoreWorkRequest.Piece
+	(*SignedWrite)(nil),            // 19: quorumglass.v1.SignedWrite
+	(*Share)(nil),                  // 20: quorumglass.v1.Share
+	(Reason)(0),                    // 21: quorumglass.v1.Reason
+	(*GetBlobsRequest)(nil),        // 22: quorumglass.v1.GetBlobsRequest
+	(*GetSlicesRequest)(nil),       // 23: quorumglass.v1.GetSlicesRequest
+	(*GetBlobsResponse)(nil),       // 24: quorumglass.v1.GetBlobsResponse
+	(*GetSlicesResponse)(nil),      // 25: quorumglass.v1.GetSlicesResponse
+	(*SubmitTotalRequest)(nil),     // 26: quorumglass.v1.SubmitTotalRequest
 }
 var file_quorumglass_v1_work_proto_depIdxs = []int32{
-	15, // 0: quorumglass.v1.Work.pieces:type_name -> quorumglass.v1.Work.Piece
+	17, // 0: quorumglass.v1.Work.pieces:type_name -> quorumglass.v1.Work.Piece
 	2,  // 1: quorumglass.v1.Work.words:type_name -> quorumglass.v1.WorkWord
-	17, // 2: quorumglass.v1.Work.publishes:type_name -> quorumglass.v1.SignedWrite
-	17, // 3: quorumglass.v1.CarryRequest.write:type_name -> quorumglass.v1.SignedWrite
+	19, // 2: quorumglass.v1.Work.publishes:type_name -> quorumglass.v1.SignedWrite
+	19, // 3: quorumglass.v1.CarryRequest.write:type_name -> quorumglass.v1.SignedWrite
 	0,  // 4: quorumglass.v1.CarryResponse.step:type_name -> quorumglass.v1.CarryResponse.Step
-	18, // 5: quorumglass.v1.CarryResponse.shares:type_name -> quorumglass.v1.Share
-	17, // 6: quorumglass.v1.CombineRequest.write:type_name -> quorumglass.v1.SignedWrite
-	16, // 7: quorumglass.v1.StoreWorkRequest.pieces:type_name -> quorumglass.v1.StoreWorkRequest.Piece
+	20, // 5: quorumglass.v1.CarryResponse.shares:type_name -> quorumglass.v1.Share
+	19, // 6: quorumglass.v1.CombineRequest.write:type_name -> quorumglass.v1.SignedWrite
+	18, // 7: quorumglass.v1.StoreWorkRequest.pieces:type_name -> quorumglass.v1.StoreWorkRequest.Piece
 	2,  // 8: quorumglass.v1.StoreWorkResponse.word:type_name -> quorumglass.v1.WorkWord
-	19, // 9: quorumglass.v1.StoreWorkResponse.verdicts:type_name -> quorumglass.v1.Reason
-	20, // 10: quorumglass.v1.ReadWorkRequest.blobs:type_name -> quorumglass.v1.GetBlobsRequest
-	21, // 11: quorumglass.v1.ReadWorkRequest.slices:type_name -> quorumglass.v1.GetSlicesRequest
-	22, // 12: quorumglass.v1.ReadWorkResponse.blobs:type_name -> quorumglass.v1.GetBlobsResponse
-	23, // 13: quorumglass.v1.ReadWorkResponse.slices:type_name -> quorumglass.v1.GetSlicesResponse
+	21, // 9: quorumglass.v1.StoreWorkResponse.verdicts:type_name -> quorumglass.v1.Reason
+	22, // 10: quorumglass.v1.ReadWorkRequest.blobs:type_name -> quorumglass.v1.GetBlobsRequest
+	23, // 11: quorumglass.v1.ReadWorkRequest.slices:type_name -> quorumglass.v1.GetSlicesRequest
+	24, // 12: quorumglass.v1.ReadWorkResponse.blobs:type_name -> quorumglass.v1.GetBlobsResponse
+	25, // 13: quorumglass.v1.ReadWorkResponse.slices:type_name -> quorumglass.v1.GetSlicesResponse
 	1,  // 14: quorumglass.v1.SubmitWorkRequest.work:type_name -> quorumglass.v1.Work
-	19, // 15: quorumglass.v1.SubmitWorkResponse.verdicts:type_name -> quorumglass.v1.Reason
-	18, // 16: quorumglass.v1.AwaitSharesResponse.shares:type_name -> quorumglass.v1.Share
-	17, // 17: quorumglass.v1.Work.Piece.write:type_name -> quorumglass.v1.SignedWrite
-	17, // 18: quorumglass.v1.StoreWorkRequest.Piece.write:type_name -> quorumglass.v1.SignedWrite
-	3,  // 19: quorumglass.v1.WorkService.Carry:input_type -> quorumglass.v1.CarryRequest
-	5,  // 20: quorumglass.v1.WorkService.Combine:input_type -> quorumglass.v1.CombineRequest
-	7,  // 21: quorumglass.v1.WorkService.StoreWork:input_type -> quorumglass.v1.StoreWorkRequest
-	9,  // 22: quorumglass.v1.WorkService.ReadWork:input_type -> quorumglass.v1.ReadWorkRequest
-	11, // 23: quorumglass.v1.WorkIntakeService.SubmitWork:input_type -> quorumglass.v1.SubmitWorkRequest
-	13, // 24: quorumglass.v1.ShareService.AwaitShares:input_type -> quorumglass.v1.AwaitSharesRequest
-	4,  // 25: quorumglass.v1.WorkService.Carry:output_type -> quorumglass.v1.CarryResponse
-	6,  // 26: quorumglass.v1.WorkService.Combine:output_type -> quorumglass.v1.CombineResponse
-	8,  // 27: quorumglass.v1.WorkService.StoreWork:output_type -> quorumglass.v1.StoreWorkResponse
-	10, // 28: quorumglass.v1.WorkService.ReadWork:output_type -> quorumglass.v1.ReadWorkResponse
-	12, // 29: quorumglass.v1.WorkIntakeService.SubmitWork:output_type -> quorumglass.v1.SubmitWorkResponse
-	14, // 30: quorumglass.v1.ShareService.AwaitShares:output_type -> quorumglass.v1.AwaitSharesResponse
-	25, // [25:31] is the sub-list for method output_type
-	19, // [19:25] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	21, // 15: quorumglass.v1.SubmitWorkResponse.verdicts:type_name -> quorumglass.v1.Reason
+	26, // 16: quorumglass.v1.SubmitTotalsRequest.totals:type_name -> quorumglass.v1.SubmitTotalRequest
+	20, // 17: quorumglass.v1.AwaitSharesResponse.shares:type_name -> quorumglass.v1.Share
+	19, // 18: quorumglass.v1.Work.Piece.write:type_name -> quorumglass.v1.SignedWrite
+	19, // 19: quorumglass.v1.StoreWorkRequest.Piece.write:type_name -> quorumglass.v1.SignedWrite
+	3,  // 20: quorumglass.v1.WorkService.Carry:input_type -> quorumglass.v1.CarryRequest
+	5,  // 21: quorumglass.v1.WorkService.Combine:input_type -> quorumglass.v1.CombineRequest
+	7,  // 22: quorumglass.v1.WorkService.StoreWork:input_type -> quorumglass.v1.StoreWorkRequest
+	9,  // 23: quorumglass.v1.WorkService.ReadWork:input_type -> quorumglass.v1.ReadWorkRequest
+	11, // 24: quorumglass.v1.WorkIntakeService.SubmitWork:input_type -> quorumglass.v1.SubmitWorkRequest
+	13, // 25: quorumglass.v1.WorkIntakeService.SubmitTotals:input_type -> quorumglass.v1.SubmitTotalsRequest
+	15, // 26: quorumglass.v1.ShareService.AwaitShares:input_type -> quorumglass.v1.AwaitSharesRequest
+	4,  // 27: quorumglass.v1.WorkService.Carry:output_type -> quorumglass.v1.CarryResponse
+	6,  // 28: quorumglass.v1.WorkService.Combine:output_type -> quorumglass.v1.CombineResponse
+	8,  // 29: quorumglass.v1.WorkService.StoreWork:output_type -> quorumglass.v1.StoreWorkResponse
+	10, // 30: quorumglass.v1.WorkService.ReadWork:output_type -> quorumglass.v1.ReadWorkResponse
+	12, // 31: quorumglass.v1.WorkIntakeService.SubmitWork:output_type -> quorumglass.v1.SubmitWorkResponse
+	14, // 32: quorumglass.v1.WorkIntakeService.SubmitTotals:output_type -> quorumglass.v1.SubmitTotalsResponse
+	16, // 33: quorumglass.v1.ShareService.AwaitShares:output_type -> quorumglass.v1.AwaitSharesResponse
+	27, // [27:34] is the sub-list for method output_type
+	20, // [20:27] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_work_proto_init() }
@@ -1237,6 +1338,7 @@ func file_quorumglass_v1_work_proto_init() {
 	if File_quorumglass_v1_work_proto != nil {
 		return
 	}
+	file_quorumglass_v1_intake_proto_init()
 	file_quorumglass_v1_ledger_proto_init()
 	file_quorumglass_v1_records_proto_init()
 	file_quorumglass_v1_refusal_proto_init()
@@ -1257,7 +1359,7 @@ func file_quorumglass_v1_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_work_proto_rawDesc), len(file_quorumglass_v1_work_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

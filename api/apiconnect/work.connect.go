@@ -48,6 +48,9 @@ const (
 	// WorkIntakeServiceSubmitWorkProcedure is the fully-qualified name of the WorkIntakeService's
 	// SubmitWork RPC.
 	WorkIntakeServiceSubmitWorkProcedure = "/quorumglass.v1.WorkIntakeService/SubmitWork"
+	// WorkIntakeServiceSubmitTotalsProcedure is the fully-qualified name of the WorkIntakeService's
+	// SubmitTotals RPC.
+	WorkIntakeServiceSubmitTotalsProcedure = "/quorumglass.v1.WorkIntakeService/SubmitTotals"
 	// ShareServiceAwaitSharesProcedure is the fully-qualified name of the ShareService's AwaitShares
 	// RPC.
 	ShareServiceAwaitSharesProcedure = "/quorumglass.v1.ShareService/AwaitShares"
@@ -229,6 +232,8 @@ func (UnimplementedWorkServiceHandler) ReadWork(context.Context, *api.ReadWorkRe
 type WorkIntakeServiceClient interface {
 	// SubmitWork returns once the work is applied. It is safe to repeat.
 	SubmitWork(context.Context, *api.SubmitWorkRequest) (*api.SubmitWorkResponse, error)
+	// SubmitTotals is IntakeService.SubmitTotal for several jobs.
+	SubmitTotals(context.Context, *api.SubmitTotalsRequest) (*api.SubmitTotalsResponse, error)
 }
 
 // NewWorkIntakeServiceClient constructs a client for the quorumglass.v1.WorkIntakeService service.
@@ -248,12 +253,19 @@ func NewWorkIntakeServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(workIntakeServiceMethods.ByName("SubmitWork")),
 			connect.WithClientOptions(opts...),
 		),
+		submitTotals: connect.NewClient[api.SubmitTotalsRequest, api.SubmitTotalsResponse](
+			httpClient,
+			baseURL+WorkIntakeServiceSubmitTotalsProcedure,
+			connect.WithSchema(workIntakeServiceMethods.ByName("SubmitTotals")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // workIntakeServiceClient implements WorkIntakeServiceClient.
 type workIntakeServiceClient struct {
-	submitWork *connect.Client[api.SubmitWorkRequest, api.SubmitWorkResponse]
+	submitWork   *connect.Client[api.SubmitWorkRequest, api.SubmitWorkResponse]
+	submitTotals *connect.Client[api.SubmitTotalsRequest, api.SubmitTotalsResponse]
 }
 
 // SubmitWork calls quorumglass.v1.WorkIntakeService.SubmitWork.
@@ -265,10 +277,21 @@ func (c *workIntakeServiceClient) SubmitWork(ctx context.Context, req *api.Submi
 	return nil, err
 }
 
+// SubmitTotals calls quorumglass.v1.WorkIntakeService.SubmitTotals.
+func (c *workIntakeServiceClient) SubmitTotals(ctx context.Context, req *api.SubmitTotalsRequest) (*api.SubmitTotalsResponse, error) {
+	response, err := c.submitTotals.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // WorkIntakeServiceHandler is an implementation of the quorumglass.v1.WorkIntakeService service.
 type WorkIntakeServiceHandler interface {
 	// SubmitWork returns once the work is applied. It is safe to repeat.
 	SubmitWork(context.Context, *api.SubmitWorkRequest) (*api.SubmitWorkResponse, error)
+	// SubmitTotals is IntakeService.SubmitTotal for several jobs.
+	SubmitTotals(context.Context, *api.SubmitTotalsRequest) (*api.SubmitTotalsResponse, error)
 }
 
 // NewWorkIntakeServiceHandler builds an HTTP handler from the service implementation. It returns
@@ -284,10 +307,18 @@ func NewWorkIntakeServiceHandler(svc WorkIntakeServiceHandler, opts ...connect.H
 		connect.WithSchema(workIntakeServiceMethods.ByName("SubmitWork")),
 		connect.WithHandlerOptions(opts...),
 	)
+	workIntakeServiceSubmitTotalsHandler := connect.NewUnaryHandlerSimple(
+		WorkIntakeServiceSubmitTotalsProcedure,
+		svc.SubmitTotals,
+		connect.WithSchema(workIntakeServiceMethods.ByName("SubmitTotals")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/quorumglass.v1.WorkIntakeService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case WorkIntakeServiceSubmitWorkProcedure:
 			workIntakeServiceSubmitWorkHandler.ServeHTTP(w, r)
+		case WorkIntakeServiceSubmitTotalsProcedure:
+			workIntakeServiceSubmitTotalsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -299,6 +330,10 @@ type UnimplementedWorkIntakeServiceHandler struct{}
 
 func (UnimplementedWorkIntakeServiceHandler) SubmitWork(context.Context, *api.SubmitWorkRequest) (*api.SubmitWorkResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.WorkIntakeService.SubmitWork is not implemented"))
+}
+
+func (UnimplementedWorkIntakeServiceHandler) SubmitTotals(context.Context, *api.SubmitTotalsRequest) (*api.SubmitTotalsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.WorkIntakeService.SubmitTotals is not implemented"))
 }
 
 // ShareServiceClient is a client for the quorumglass.v1.ShareService service.
