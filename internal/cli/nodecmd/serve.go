@@ -80,7 +80,7 @@ It has a ballot box inside it, with a folder of its own.`,
 		}
 		config.Genesis, config.Listener, config.Proxy = n.genesis, n.listener, n.proxy
 		config.Log, config.Metrics, config.Ready = n.log, n.metrics, n.readyAndThrifty(ctx)
-		go heappace.Run(ctx, ledger.HeapCeiling)
+		go heappace.Run(ctx, ledger.HeapCeiling+box.InnerHeap)
 		err := keeper.Run(ctx, config, box.Config{Dir: cmp.Or(boxDir, keeper.BoxDir(config.DataDir))})
 		if (errors.Is(err, replica.ErrDamaged) || errors.Is(err, ledger.ErrNewEra)) && ctx.Err() == nil {
 			level := slog.LevelError

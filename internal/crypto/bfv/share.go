@@ -49,6 +49,14 @@ func (j *Job) newShareVerifier(r ring, keyDigest Digest, member int, data []byte
 	return &ShareVerifier{job: j, slice: data, state: j.shareChain(keyDigest, member, digest[:]), sealer: j.sealer()}, slice, nil
 }
 
+// WithSlice returns a verifier that refers to another copy of the same slice, which it does not check. One that is given nil
+// is small enough to keep while the slice is on a disk, and cannot verify.
+func (v *ShareVerifier) WithSlice(slice []byte) *ShareVerifier {
+	moved := *v
+	moved.slice = slice
+	return &moved
+}
+
 // shareChain takes the slice's digest, or in version 2 the whole slice.
 func (j *Job) shareChain(keyDigest Digest, member int, slice []byte) transcript.Chain {
 	state := chainOf(j.params.Version.label("share-proof"), j.digest[:], keyDigest[:])

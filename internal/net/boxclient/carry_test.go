@@ -57,7 +57,7 @@ func (c *carrier) serve(ctx context.Context, host *memnet.Host, address string, 
 	mux.Handle(apiconnect.NewBoxServiceHandler(c, rpc.HandlerOptions()))
 	listener, _ := host.Listen(address)
 	go transport.Serve(ctx, transport.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		rpc.ReportReady(w, r)
+		w, r = rpc.Quietly(w, r)
 		rpc.ReportProgress(w, r)
 		mux.ServeHTTP(w, r)
 	}), identity), listener)

@@ -35,6 +35,7 @@ type intake struct {
 	work     apiconnect.WorkIntakeServiceClient
 	replicas []contact
 	detours  Detours
+	convoys  convoys
 
 	latestEdition uint32
 }
@@ -126,6 +127,8 @@ func (c *Client) beatThrough(ctx context.Context, replica int, request *api.Subm
 // too; or after a quarter of that, if the leader has not taken it.
 // It returns a refusal that trying again would not cure, if there was one.
 func (c *Client) OfferTotal(ctx context.Context, request *api.SubmitTotalRequest) error {
+	c.intake.convoys.offered.Add(1)
+	defer c.intake.convoys.offered.Add(-1)
 	var offers sync.WaitGroup
 	var leaderTookIt atomic.Bool
 	refusals, leader := make([]error, c.Pool.Len()), c.fromLeader(ctx, 0)
@@ -139,7 +142,7 @@ func (c *Client) OfferTotal(ctx context.Context, request *api.SubmitTotalRequest
 				}
 			}
 			for pause := hedge.LeastPause; ctx.Err() == nil; pause = min(4*pause, surveyPatience) {
-				_, err := c.intake.service.SubmitTotal(hedge.Pin(ctx, replica), request)
+				err := c.submitTotal(ctx, replica, request)
 				if err == nil && replica == leader {
 					leaderTookIt.Store(true)
 				}

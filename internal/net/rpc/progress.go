@@ -44,13 +44,6 @@ func ReportProgress(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// ReportReady tells a caller that has asked for reports that the server is about to read. On a thin link the first report is slow to come.
-func ReportReady(w http.ResponseWriter, r *http.Request) {
-	if r.Header.Get(progressHeader) != "" {
-		w.WriteHeader(http.StatusProcessing)
-	}
-}
-
 type reportingBody struct {
 	io.ReadCloser
 	w              http.ResponseWriter

@@ -49,7 +49,7 @@ var BulkyProcedures = []string{
 // IsProcedure reports whether a path is under one of the ledger's services.
 func IsProcedure(path string) bool {
 	return strings.HasPrefix(path, "/"+apiconnect.LedgerServiceName+"/") || strings.HasPrefix(path, "/"+apiconnect.IntakeServiceName+"/") ||
-		path == apiconnect.WorkIntakeServiceSubmitWorkProcedure
+		strings.HasPrefix(path, "/"+apiconnect.WorkIntakeServiceName+"/")
 }
 
 // ClientOptions returns the options for every client. Nearly all of our bytes

@@ -81,10 +81,15 @@ func (v *Verifier) PrepareClose(ctx context.Context, job *api.Job) error {
 // IsPrepared reports whether a job's shares can be checked without its dealings being read.
 func (v *Verifier) IsPrepared(job uint64) bool {
 	sum, kept := v.slices.Peek(job)
-	return kept && sum.verifiers != nil
+	return (kept && sum.verifiers != nil) || v.spill.has(job)
 }
 
 func (v *Verifier) plainVerifier(ctx context.Context, job *api.Job, member int) (*bfv.ShareVerifier, error) {
+	if _, kept := v.slices.Peek(job.Id); !kept {
+		if verifier := v.spill.verifier(job.Id, member); verifier != nil {
+			return verifier, nil
+		}
+	}
 	sum, err := v.summed(ctx, job)
 	if err != nil {
 		return nil, err
@@ -169,7 +174,11 @@ func (v *Verifier) sum(ctx context.Context, job *api.Job, jobContext *bfv.Job, c
 		})
 	})
 	if err == nil && !job.Stage.Final() && v.slices.Bytes() > sliceBudget/2 {
-		v.spill.put(job.Id, sum.slices)
+		kept := sum.verifiers
+		if jobContext.Params().Version == bfv.V2 {
+			kept = nil // each would keep an epoch key in memory
+		}
+		v.spill.put(job.Id, sum.slices, kept...)
 	}
 	return sum, sum.size(), err
 }

@@ -1,15 +1,15 @@
 package verify
 
 import (
-	"bytes"
 	"cmp"
-	"crypto/sha256"
+	"hash/crc32"
 	"maps"
 	"os"
-	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 )
 
 // maxSpill holds the slices of 5,000 polls with committees of 10.
@@ -34,19 +34,32 @@ type spill struct {
 }
 
 type spilled struct {
-	offset      int64
-	size, seats int
-	hash        [sha256.Size]byte
+	offset int64
+	// size is that of one slice, and sums has the checksum of each.
+	size int
+	sums []uint32
+	// verifiers, if there are any, lack their slices.
+	verifiers []*bfv.ShareVerifier
 }
 
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
 // put keeps a job's slices, which are all of one size. A full file is written over from its start.
-func (s *spill) put(job uint64, parts [][]byte) {
+func (s *spill) put(job uint64, parts [][]byte, verifiers ...*bfv.ShareVerifier) {
 	if !s.hasRoom() {
 		return
 	}
-	data := bytes.Join(parts, nil)
-	if file, offset := s.reserve(job, spilled{size: len(data), seats: len(parts), hash: sha256.Sum256(data)}); file != nil {
-		file.WriteAt(data, offset) // if that fails, so does the hash
+	place := spilled{size: len(parts[0])}
+	for _, part := range parts {
+		place.sums = append(place.sums, crc32.Checksum(part, castagnoli))
+	}
+	for _, verifier := range verifiers {
+		place.verifiers = append(place.verifiers, verifier.WithSlice(nil))
+	}
+	if file, offset := s.reserve(job, place); file != nil {
+		for i, part := range parts {
+			file.WriteAt(part, offset+int64(i*place.size)) // if that fails, so does the checksum
+		}
 	}
 }
 
@@ -67,32 +80,52 @@ func (s *spill) reserve(job uint64, place spilled) (*os.File, int64) {
 		os.Remove(file.Name())
 		s.file, s.end, s.places = file, 0, map[uint64]spilled{}
 	}
-	if s.end+int64(place.size) <= maxSpill {
+	size := int64(place.size * len(place.sums))
+	if s.end+size <= maxSpill {
 		place.offset = s.end
 	}
-	s.places[job], s.end = place, place.offset+int64(place.size)
+	s.places[job], s.end = place, place.offset+size
 	return s.file, place.offset
 }
 
 func (s *spill) has(job uint64) bool {
+	_, place := s.find(job)
+	return place.size > 0
+}
+
+func (s *spill) find(job uint64) (*os.File, spilled) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.places[job].size > 0
+	return s.file, s.places[job]
 }
 
 // get returns nil unless it has exactly what was put.
-func (s *spill) get(job uint64) [][]byte {
-	s.mu.Lock()
-	file, place := s.file, s.places[job]
-	s.mu.Unlock()
-	if place.size == 0 {
+func (s *spill) get(job uint64) (parts [][]byte) {
+	file, place := s.find(job)
+	for i := range place.sums {
+		if parts = append(parts, place.read(file, i)); parts[i] == nil {
+			return nil
+		}
+	}
+	return parts
+}
+
+// verifier returns one member's, for the cost of reading its slice, or nil.
+func (s *spill) verifier(job uint64, member int) *bfv.ShareVerifier {
+	if file, place := s.find(job); member <= len(place.verifiers) {
+		if slice := place.read(file, member-1); slice != nil {
+			return place.verifiers[member-1].WithSlice(slice)
+		}
+	}
+	return nil
+}
+
+func (p spilled) read(file *os.File, seat int) []byte {
+	data := make([]byte, p.size)
+	if _, err := file.ReadAt(data, p.offset+int64(seat*p.size)); err != nil || crc32.Checksum(data, castagnoli) != p.sums[seat] {
 		return nil
 	}
-	data := make([]byte, place.size)
-	if _, err := file.ReadAt(data, place.offset); err != nil || sha256.Sum256(data) != place.hash {
-		return nil
-	}
-	return slices.Collect(slices.Chunk(data, place.size/place.seats))
+	return data
 }
 
 // keepOnly forgets the other jobs, and gives the room back once none is left.

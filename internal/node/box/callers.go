@@ -146,7 +146,7 @@ func (b *Box) serve(w http.ResponseWriter, r *http.Request, kept *connections) {
 	route := limit.Route{MaxBody: 64 << 10, Serve: b.handle}
 	switch path {
 	case apiconnect.WorkServiceCarryProcedure:
-		rpc.ReportReady(w, r)
+		w, r = rpc.Quietly(w, r)
 		fallthrough
 	case apiconnect.BoxServiceStoreProcedure, apiconnect.HandInServiceHandInProcedure, apiconnect.WorkServiceStoreWorkProcedure, apiconnect.WorkServiceCombineProcedure:
 		route.MaxBody = rpc.MaxMessageSize

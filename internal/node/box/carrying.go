@@ -3,7 +3,9 @@ package box
 // The calls that package carrier answers.
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,22 +21,29 @@ import (
 func (o *opening) newCarrier(life context.Context, peers *boxclient.Shard) *carrier.Carrier {
 	return carrier.New(life, carrier.Config{
 		Scope: o.scope, Shard: o.shard, Keeper: o.keeper, Quorum: o.era.Network.Signers,
-		Holder: o.holder, Boxes: peers, Health: peers.CarrierHealth, Ledger: o.ledger, Metrics: o.metrics.carried, Log: o.log,
+		Holder: o.holder, Boxes: peers, Health: peers.CarrierHealth, Ledger: o.ledger, InLine: func() bool { return o.totals.waiting.Load() }, Metrics: o.metrics.carried, Log: o.log,
 	})
 }
 
 // stayConnected spares a close the two round trips of a handshake, though the last one was long ago or a box has restarted since.
+// It also tells the line how far off the other boxes are, by their quickest answers, since load makes those slower.
 func (o *opening) stayConnected(ctx context.Context) {
+	quickest := make([]time.Duration, o.fetcher.peers.Keepers())
 	sleep.Every(ctx, intake.HeldLife, func(time.Duration) {
 		ctx, cancel := context.WithTimeout(ctx, intake.W)
 		defer cancel()
 		var calls sync.WaitGroup
-		defer calls.Wait()
-		for keeper := range uint32(o.fetcher.peers.Keepers()) {
-			if keeper+1 != o.keeper && o.holder.ExpectsWork() {
-				calls.Go(func() { o.fetcher.peers.ConnectForShares(ctx, keeper+1) }) // a store finds out for itself if that fails
+		for i := range quickest {
+			if keeper := uint32(i + 1); keeper != o.keeper && o.holder.ExpectsWork() {
+				calls.Go(func() {
+					if began := time.Now(); o.fetcher.peers.ConnectForShares(ctx, keeper) == nil { // a store finds out for itself if that fails
+						quickest[i] = min(cmp.Or(quickest[i], intake.W), time.Since(began))
+					}
+				})
 			}
 		}
+		calls.Wait()
+		o.totals.setDistance(slices.Max(quickest))
 	})
 }
 

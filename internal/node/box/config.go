@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"log/slog"
 	"net/url"
-	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,6 +16,9 @@ import (
 
 // HeapCeiling is the heap that the process of a box that runs apart should keep to while it can.
 const HeapCeiling = 1500 << 20
+
+// InnerHeap is what a box adds to that of the replica that it is inside.
+const InnerHeap = 900 << 20
 
 // Config describes one box. Its shard and its keeper follow from its key.
 type Config struct {
@@ -71,7 +73,7 @@ type Tunables struct {
 	// SumBytes bounds those sums. Half of it is kept for polls of LargePoll rows, which gain most.
 	AddAfter, LargePoll uint64
 	SumBytes            int64
-	// Decrypting is how many polls of a rush may at first be between their total and their end. See package line.
+	// Decrypting is how many polls of a rush may at first be between their total and their end. If zero, it goes by [line.Places].
 	Decrypting int
 }
 
@@ -82,6 +84,6 @@ func Defaults() *Tunables {
 		Rejoin: 50 * time.Millisecond, TidyEvery: 5 * time.Second, ScrubRest: 24 * time.Hour, ScrubRate: 32 << 20,
 		SegmentBytes: 256 << 20, SegmentAge: 10 * time.Minute, OldRest: time.Hour,
 		Quota: 1 << 30, OwnQuota: 128 << 20, MostReserve: 16 << 30,
-		AddAfter: 8, LargePoll: 1024, SumBytes: 256 << 20, Decrypting: min(16*runtime.NumCPU(), 320),
+		AddAfter: 8, LargePoll: 1024, SumBytes: 256 << 20,
 	}
 }

@@ -66,3 +66,31 @@ func TestOnIdleMachinesAPollsTurnComesWithinItsMembersFiveSeconds(t *testing.T) 
 		}
 	})
 }
+
+// Totals and shares travel together, members are told in turn, and only a threshold of them can be reached.
+func TestARushCallsTheSparesThatItNeeds(t *testing.T) {
+	const polls = 70
+	config := bubble.Config{Replicas: 3, Operators: 7, RoundTrip: 2 * time.Millisecond, Box: func(_ *bubble.Node, c *box.Config) {
+		c.Tunables = box.Defaults()
+		c.Tunables.Decrypting = 16
+	}}
+	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
+		closes := time.Now().Add(2 * time.Minute)
+		var all []*bubble.Poll
+		for i := range polls {
+			spec := n.Spec(time.Until(closes))
+			all = append(all, n.Request(spec))
+			must(all[i].Vote(1, voting.Answer{i % 3}))
+		}
+		time.Sleep(time.Until(closes) - time.Second)
+		for _, operator := range n.Operators[:3] {
+			operator.Cut()
+		}
+		for i, poll := range all {
+			job := poll.Result().Job
+			if took := job.Final.TimeMs - job.Closed.TimeMs; job.Final.Counts[i%3] != 1 || took > 3500 {
+				t.Errorf("poll %d has the counts %v, %d ms after its total", poll.ID, job.Final.Counts, took)
+			}
+		}
+	})
+}

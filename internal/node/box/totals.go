@@ -1,9 +1,11 @@
 package box
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -24,6 +26,9 @@ type totals struct {
 	// Sealed polls have processors of their own, so that they never wait for one that is only getting ahead.
 	sealed, early *semaphore.Weighted
 
+	// waiting is set while polls wait in the line.
+	waiting atomic.Bool
+
 	mu      sync.Mutex
 	tallies map[uint64]*tally
 	// putOff has, for each poll that found no room for its sums, the rows at which it tries again.
@@ -38,9 +43,13 @@ type totals struct {
 func newTotals(life context.Context, o *opening) *totals {
 	processors := int64(runtime.NumCPU())
 	return &totals{
-		o: o, life: life, tallies: map[uint64]*tally{}, putOff: map[uint64]uint64{}, line: line.New(o.tunables.Decrypting),
+		o: o, life: life, tallies: map[uint64]*tally{}, putOff: map[uint64]uint64{}, line: line.New(o.firstPlaces(0)),
 		sealed: semaphore.NewWeighted(processors), early: semaphore.NewWeighted((processors + 1) / 2),
 	}
+}
+
+func (o *opening) firstPlaces(roundTrip time.Duration) int {
+	return cmp.Or(o.tunables.Decrypting, line.Places(runtime.NumCPU(), roundTrip))
 }
 
 // note is told of polls that have new rows, new ciphertexts or a new stage.
@@ -76,6 +85,7 @@ func (all *totals) call() {
 	swamped := all.o.ledger.Pool.Swamped()
 	all.line.NoteLoad(now, swamped || (all.recall != nil && time.Since(all.recallAt) >= lateLook))
 	called, wake := all.line.Call(now, swamped)
+	all.waiting.Store(!wake.IsZero())
 	for _, job := range called {
 		if t := all.tallies[job]; t != nil {
 			t.wake()
@@ -88,6 +98,12 @@ func (all *totals) call() {
 		wait := min(wake.Sub(now), lookEvery)
 		all.recall, all.recallAt = time.AfterFunc(wait, func() { all.note(nil) }), time.Now().Add(wait)
 	}
+}
+
+func (all *totals) setDistance(roundTrip time.Duration) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.line.SetFirst(all.o.firstPlaces(roundTrip))
 }
 
 func (all *totals) called(job uint64) bool {

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/backlog"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/load"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 const (
@@ -34,9 +36,19 @@ func (n *node) trimCaches(ctx context.Context) {
 	})
 }
 
-// mindRush keeps up what the status says of a rush.
+// mindRush keeps up what the status says of a rush, and looks after the spares that wait in one.
 func (n *node) mindRush(ctx context.Context) {
-	every(ctx, rushInterval, func() { n.rush.Store(isRush(n.busyJobs(), n.replica.Now())) })
+	for pause, judged := rushInterval, (time.Time{}); sleep.For(ctx, pause) == nil; {
+		if time.Since(judged) >= rushInterval {
+			judged = time.Now()
+			n.rush.Store(isRush(n.busyJobs(), n.replica.Now()))
+			n.state.Hub().SetRush(n.rush.Load() && n.workIsAtBoxes())
+		}
+		if pause = rushInterval; n.rush.Load() {
+			pause = backlog.Freshness
+		}
+		n.callSpares()
+	}
 }
 
 // isRush reports whether the shares that are about due would keep one replica busy for

@@ -12,6 +12,8 @@ import (
 const (
 	// MaxPieces is the most in one store of work, and also the most results that go with it.
 	MaxPieces = 256
+	// MaxTotals is the most that a box brings a replica in one call.
+	MaxTotals = 64
 	// WorkLag is how long work may wait at a box that is not behind, and for how long Q boxes' words show that their shard serves.
 	WorkLag = 2 * time.Second
 

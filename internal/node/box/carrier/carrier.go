@@ -54,8 +54,10 @@ type Config struct {
 	Holder Holder
 	Boxes  Boxes
 	// Health is that of the boxes, which it numbers from 0.
-	Health  *hedge.Health
-	Ledger  Ledger
+	Health *hedge.Health
+	Ledger Ledger
+	// InLine reports whether sealed polls wait for their turns. It may not wait itself.
+	InLine  func() bool
 	Metrics *Metrics
 	Log     *slog.Logger
 }
@@ -73,7 +75,7 @@ type Carrier struct {
 // New returns a carrier whose calls end with life. It sends nothing until [Carrier.Run] is called.
 func New(life context.Context, cfg Config) *Carrier {
 	// A box decodes a copy of what it is sent, and lets each carrier have 96 MiB.
-	return &Carrier{cfg: cfg, life: life, dealings: newLane(16 << 20), shares: newLane(24 << 20)}
+	return &Carrier{cfg: cfg, life: life, dealings: newLane(16<<20, func() bool { return false }), shares: newLane(24<<20, cfg.InLine)}
 }
 
 // Run sends batches until ctx ends.

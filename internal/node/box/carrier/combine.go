@@ -15,6 +15,8 @@ import (
 const (
 	// combinerWait is how long the first member is kept on the line for the other shares, once its own is in the log.
 	combinerWait = time.Second
+	// longestHold is how long a poll's first share waits for the rest while other polls are in line. The ledger then calls spares.
+	longestHold = 250 * time.Millisecond
 	// longestWatch is how long an observer may wait in one call.
 	longestWatch = 30 * time.Second
 )
@@ -28,6 +30,9 @@ func (c *Carrier) deliverShare(ctx context.Context, p parcel) error {
 	p.round = c.rounds.join(job.Id, int(job.Spec().Threshold))
 	defer c.rounds.leave(p.round, p.progress)
 	place := c.rounds.add(p.round, p.Piece, p.progress)
+	if place == 1 && len(job.Shares) == 0 && p.round.threshold > 1 {
+		p.round.heldUntil.Store(new(time.Now().Add(longestHold)))
+	}
 	if place > 0 && place+len(job.Shares) < p.round.threshold {
 		p.restUntil = time.Now().Add(gather)
 	}
@@ -71,9 +76,7 @@ func (c *Carrier) Combine(signed *api.SignedWrite) error {
 	if !wanted {
 		return api.Refuse(api.Reason_REASON_NOT_FOUND, "this box awaits no result of poll %d from you", w.GetPublish().Job)
 	}
-	if stranded {
-		c.shares.change(func(q *queue) { q.errand = true })
-	}
+	c.shares.change(func(q *queue) { q.errand = q.errand || stranded })
 	return nil
 }
 

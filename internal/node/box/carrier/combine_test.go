@@ -128,3 +128,27 @@ func TestAnObserverHasTheProofsBeforeTheLogAndAfter(t *testing.T) {
 		}
 	})
 }
+
+func TestWhilePollsAreInLineOneCommandEndsAPoll(t *testing.T) {
+	for name, test := range map[string]struct {
+		gap, delay time.Duration
+		commands   []int
+	}{
+		"its shares come apart":  {roundTrip, 2 * roundTrip, []int{3}},
+		"its combiner is silent": {0, -1, []int{3}},
+		"its last share is late": {longestHold * 2 / 3, roundTrip / 2, []int{2, 1}},
+	} {
+		withRig(t, func(t *testing.T, r *rig) {
+			r.inLine.Store(true)
+			id, began := r.open(decrypting, nil), time.Now()
+			r.shareAll(id, test.gap, test.delay)
+			if took := time.Since(began); took > max(longestHold, 2*test.gap)+gatherInLine+4*roundTrip {
+				t.Errorf("%s: the shares took %v", name, took)
+			}
+			commands, _ := r.sent()
+			if job, _ := r.Poll(id); !slices.Equal(sizes(commands), test.commands) || (job == nil) != (test.delay >= 0) {
+				t.Errorf("%s: the commands had %v pieces, and the poll is %v", name, sizes(commands), job.GetStage())
+			}
+		})
+	}
+}

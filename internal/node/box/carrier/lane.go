@@ -11,6 +11,7 @@ import (
 // A lane drives the queue of one kind of work.
 type lane struct {
 	changed  chan struct{}
+	inLine   func() bool
 	patience patience
 	backlog  backlog
 
@@ -18,7 +19,9 @@ type lane struct {
 	queue queue
 }
 
-func newLane(room int) *lane { return &lane{changed: make(chan struct{}, 1), queue: queue{room: room}} }
+func newLane(room int, inLine func() bool) *lane {
+	return &lane{changed: make(chan struct{}, 1), inLine: inLine, queue: queue{room: room}}
+}
 
 func (l *lane) change(do func(*queue)) {
 	l.mu.Lock()
@@ -35,7 +38,7 @@ func (l *lane) run(ctx context.Context, fly func(context.Context, []*parcel)) {
 	defer timer.Stop()
 	for ctx.Err() == nil {
 		l.mu.Lock()
-		batch, leaves, wake := l.queue.next(time.Now())
+		batch, leaves, wake := l.queue.next(time.Now(), l.inLine())
 		l.mu.Unlock()
 		if leaves {
 			flights.Go(func() {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/boxclient"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
 // A Progress is how far one piece has got.
@@ -36,7 +37,10 @@ func Report(ctx context.Context, request *api.CarryRequest, send func(*api.Carry
 
 	timer := time.NewTimer(boxclient.NextSign(request, 0))
 	defer timer.Stop()
-	err := send(first)
+	var err error
+	if !rpc.IsQuiet(ctx) { // its member would bear with a long silence, as during an upload
+		err = send(first)
+	}
 	for stuck := p.stuck; err == nil; {
 		select {
 		case shares := <-p.shares:
@@ -48,7 +52,7 @@ func Report(ctx context.Context, request *api.CarryRequest, send func(*api.Carry
 			timer.Stop()
 			stuck, err = nil, send(new(api.CarryResponse)) // which has no step
 		case err := <-done:
-			if err != nil {
+			if rpc.EndQuietly(ctx); err != nil {
 				return err
 			}
 			last := &api.CarryResponse{Step: api.CarryResponse_STEP_TAKEN}

@@ -10,6 +10,8 @@ import (
 const (
 	// gather is the longest that a piece waits for company. It makes for at most a hundred commands a second of each kind.
 	gather = 10 * time.Millisecond
+	// While polls wait in line, a command that is spared brings the last result sooner than one that is prompt.
+	gatherInLine = 30 * time.Millisecond
 	// batchBytes has room for a usual poll's dealings, and lets a box check one batch while the next is on its way. A single piece may be larger.
 	batchBytes = 3 << 20
 	// A command is at most 1 MiB. These are for its pieces and its results.
@@ -38,12 +40,18 @@ func (q *queue) withdraw(p *parcel) {
 }
 
 // next returns a batch if one is to leave now. Otherwise it says when to ask again, which is the zero time if only an event can matter.
-func (q *queue) next(now time.Time) (batch []*parcel, leaves bool, wake time.Time) {
+func (q *queue) next(now time.Time, inLine bool) (batch []*parcel, leaves bool, wake time.Time) {
 	if (len(q.waiting) == 0 && !q.errand) || q.flights == mostFlights {
 		return nil, false, time.Time{}
 	}
-	batch, full := q.fill()
-	switch due := q.due(batch); {
+	free := q.waiting
+	if inLine {
+		if free, wake = q.unheld(now); len(free) == 0 && !q.errand {
+			return nil, false, wake
+		}
+	}
+	batch, full := fill(free)
+	switch due := q.due(batch, inLine); {
 	case q.flights > 0 && q.bytes+sizeOf(batch) > q.room:
 		return nil, false, time.Time{}
 	case !full && now.Before(due):
@@ -54,9 +62,24 @@ func (q *queue) next(now time.Time) (batch []*parcel, leaves bool, wake time.Tim
 	return batch, true, time.Time{}
 }
 
+// unheld leaves out the shares whose rounds hold them back, and says when to look again.
+func (q *queue) unheld(now time.Time) (free []*parcel, wake time.Time) {
+	for _, p := range q.waiting {
+		if p.round.holds(now) {
+			wake = now.Add(gatherInLine)
+		} else {
+			free = append(free, p)
+		}
+	}
+	return free, wake
+}
+
 // due keeps nothing waiting in an idle lane that its poll is waiting for. Pieces that come before
 // a poll's last lose nothing by waiting for it, and may so spare it a sync behind their own.
-func (q *queue) due(batch []*parcel) (due time.Time) {
+func (q *queue) due(batch []*parcel, inLine bool) (due time.Time) {
+	if inLine {
+		return q.lastLeft.Add(gatherInLine)
+	}
 	if q.flights > 0 {
 		due = q.lastLeft.Add(gather)
 	}
@@ -67,12 +90,12 @@ func (q *queue) due(batch []*parcel) (due time.Time) {
 }
 
 // fill returns the oldest parcel and those that can go with it, and whether it would be of no use to wait for more.
-func (q *queue) fill() (batch []*parcel, full bool) {
-	if len(q.waiting) > 0 && q.waiting[0].alone {
-		return []*parcel{q.waiting[0]}, true
+func fill(waiting []*parcel) (batch []*parcel, full bool) {
+	if len(waiting) > 0 && waiting[0].alone {
+		return []*parcel{waiting[0]}, true
 	}
 	stored, logged := 0, 0
-	for _, p := range q.waiting {
+	for _, p := range waiting {
 		if p.alone {
 			continue
 		}

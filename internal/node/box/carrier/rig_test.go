@@ -33,6 +33,7 @@ const (
 
 // A rig is keeper 1's carrier, among stand-ins for its holder, two other boxes and the ledger. Every poll has one committee.
 type rig struct {
+	inLine atomic.Bool
 	*Carrier
 	t *testing.T
 
@@ -67,7 +68,7 @@ func withRig(t *testing.T, test func(*testing.T, *rig)) {
 			_, err := r.answer(ctx, uint32(box+1), new(api.StoreWorkRequest))
 			return err
 		})
-		r.Carrier = New(t.Context(), Config{Keeper: 1, Quorum: 2, Holder: r, Boxes: r, Health: health, Ledger: r, Metrics: NewMetrics(""), Log: slog.New(slog.DiscardHandler)})
+		r.Carrier = New(t.Context(), Config{Keeper: 1, Quorum: 2, Holder: r, Boxes: r, Health: health, Ledger: r, InLine: r.inLine.Load, Metrics: NewMetrics(""), Log: slog.New(slog.DiscardHandler)})
 		go r.Run(t.Context())
 		t.Cleanup(func() { time.Sleep(time.Hour) })
 		test(t, r)

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -34,6 +36,14 @@ type round struct {
 	// combiner is the key that was given the shares, until it has answered with the result.
 	combiner []byte
 	result   *api.SignedWrite
+	// heldUntil is nil before the first share and after the result. It needs no lock.
+	heldUntil atomic.Pointer[time.Time]
+}
+
+// holds reports whether the round's shares would do well to wait for the rest, and for their result. One command then ends the poll.
+func (r *round) holds(now time.Time) bool {
+	until := r.heldUntil.Load()
+	return until != nil && now.Before(*until)
 }
 
 type checked struct {
@@ -116,6 +126,7 @@ func (all *rounds) offer(job uint64, result *api.SignedWrite) (wanted, stranded 
 		return false, false
 	}
 	r.combiner, r.result = nil, result
+	r.heldUntil.Store(nil)
 	all.release(r)
 	return true, len(all.due) > 0 && all.expected == 0
 }

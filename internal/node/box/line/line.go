@@ -21,9 +21,9 @@ const (
 	// swampedPatience takes its place while the ledger says that it cannot keep up.
 	swampedPatience = 3 * Patience
 
-	// The places double with each round of polls that end within brisk of their call, and halve with
-	// each that does not. That is more than distance takes, and less than spares wait.
-	brisk                   = 2 * time.Second
+	// The places double with each round of polls that have met no queue, and halve with each that has.
+	// A poll has if it took brisk, which is more than distance takes, or a quarter and slack more than the first ones did.
+	brisk, slack            = 2 * time.Second, 50 * time.Millisecond
 	leastPlaces, mostPlaces = 100, 1024
 	// idleGrowth takes them from the least to the most within a member's 5 s.
 	idleGrowth = 4
@@ -45,8 +45,25 @@ type Line struct {
 	moved time.Time
 	// stirred is when the machines were last found busy, or the places were last widened for their being idle.
 	stirred time.Time
+	pace    pace
 	// ended counts the polls of this rush that have ended after their call, and unended those that have not.
 	ended, unended int
+}
+
+// A pace is how long the polls of a rush's first round held their places.
+type pace struct {
+	polls           int
+	quickest, total time.Duration
+}
+
+// queued reports whether a poll took much longer than those. Until a round of them has ended, it goes by the quickest.
+func (p *pace) queued(took time.Duration, round int) bool {
+	usual := p.total / time.Duration(max(p.polls, 1))
+	if p.polls < round {
+		p.polls, p.total, p.quickest = p.polls+1, p.total+took, min(cmp.Or(p.quickest, took), took)
+		usual = p.quickest
+	}
+	return took >= min(brisk, usual+usual/4+slack)
 }
 
 type poll struct {
@@ -60,13 +77,22 @@ func New(places int) *Line {
 	return &Line{first: float64(places), polls: map[uint64]*poll{}, inside: map[uint64]time.Time{}}
 }
 
+// Places returns how many keep a box's processors busy, given the round trip to the other boxes. With more, polls would only wait inside.
+func Places(processors int, roundTrip time.Duration) int {
+	const near, most = 10 * time.Millisecond, 320
+	return min(min(max(4*processors, 16), 128)*max(int(roundTrip/near), 1), most)
+}
+
+// SetFirst changes the places with which a rush begins.
+func (l *Line) SetFirst(places int) { l.first = float64(places) }
+
 // Join adds a sealed poll, unless it has joined already. One that has no time to wait is called at once.
 func (l *Line) Join(id uint64, sealed, deadline time.Time) {
 	if l.polls[id] != nil {
 		return
 	}
 	if len(l.waiting)+len(l.inside) == 0 {
-		l.places, l.ended = l.first, 0
+		l.places, l.ended, l.pace = l.first, 0, pace{}
 	}
 	p := &poll{id: id, deadline: deadline, called: deadline.Sub(sealed) < 2*Patience}
 	if l.polls[id] = p; p.called {
@@ -90,9 +116,10 @@ func (l *Line) End(id uint64, now time.Time) {
 		return
 	}
 	maps.DeleteFunc(l.inside, func(other uint64, at time.Time) bool { return other == id || called.Sub(at) >= Patience })
+	queued := l.pace.queued(now.Sub(called), int(l.first))
 	switch l.moved = now; {
 	case len(l.waiting) == 0: // so the places are not what sets the pace
-	case now.Sub(called) < brisk:
+	case !queued:
 		l.places = min(l.places+1, mostPlaces)
 	default:
 		l.places = max(l.places-0.5, min(leastPlaces, l.first))

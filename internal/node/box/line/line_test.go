@@ -177,3 +177,30 @@ func TestASmallMachineTakesMorePollsOnlyIfItStaysIdle(t *testing.T) {
 		}
 	}
 }
+
+func TestBusyProcessorsKeepFewPollsInside(t *testing.T) {
+	const first = 128
+	l := lineOf(first, 3000)
+	if ended := drain(l, 500, 50*time.Millisecond, 5*time.Second); ended < 2400 || l.places > 3*first {
+		t.Errorf("%d polls of a possible 2,500 have ended, and there are %.0f places", ended, l.places)
+	}
+}
+
+func TestMembersAtManyDistancesAreNotTakenForAQueue(t *testing.T) {
+	l, ends, ended := lineOf(32, 3000), map[int][]uint64{}, 0
+	for tick := range 150 {
+		now := noon.Add(time.Duration(tick) * 100 * time.Millisecond)
+		for _, id := range ends[tick] {
+			l.End(id, now)
+			ended++
+		}
+		called, _ := l.Call(now, false)
+		for _, id := range called {
+			at := tick + 3 + int(id*7%13) // from 0.3 to 1.5 s
+			ends[at] = append(ends[at], id)
+		}
+	}
+	if ended < 2000 {
+		t.Errorf("%d polls ended in 15 s, where 32 places would end 530", ended)
+	}
+}

@@ -12,7 +12,7 @@ import (
 // proof. It is safe for concurrent use, and the zero value is ready.
 type Memo struct {
 	mu    sync.Mutex
-	slots [1 << 14]struct {
+	slots [1 << 16]struct {
 		after int64 // the hash's index plus one, so that zero is an empty slot
 		hash  tlog.Hash
 	}

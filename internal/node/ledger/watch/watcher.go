@@ -27,6 +27,8 @@ type Filter struct {
 	Operator []byte
 	// Detail asks for every change to a job, and not only for those of its stage.
 	Detail bool
+	// MayWait lets the news of a total wait while Operator is a spare that is not needed.
+	MayWait bool
 }
 
 // All reports whether the filter picks every job.
@@ -87,6 +89,9 @@ func (w *Watcher) Close() {
 // offer notes a change, and reports whether the watcher is keeping up.
 func (w *Watcher) offer(update Update, change change) bool {
 	_, unsent := w.unsent[update.Job.Id]
+	if mayWait := w.filter.MayWait && !w.filter.Detail && len(w.filter.IDs) == 0; (change == ofBenched && mayWait) || (change == ofCall && !mayWait) {
+		return true
+	}
 	if !unsent && !w.filter.Detail && change < ofStage {
 		return true
 	}
@@ -97,7 +102,7 @@ func (w *Watcher) offer(update Update, change change) bool {
 	switch {
 	case change == ofTurnout:
 		sleep.Wake(w.soon)
-	case !w.filter.Detail && len(w.filter.IDs) == 0 && (change == ofOthers || unsent):
+	case !w.filter.Detail && len(w.filter.IDs) == 0 && (change == ofOthers || (unsent && change != ofCall)):
 		// What takes the place of an unsent record leaves when that would have.
 	default:
 		sleep.Wake(w.now)

@@ -53,7 +53,7 @@ func (s *Seat) shouldBePrepared() bool {
 		lead := records.PreparingLead(s.proved)
 		r.at = s.deadline().Add(s.upTo(lead*3/4) - lead)
 	}
-	rank := workingRank(s.proved, s.heard, s.member)
+	rank := records.WorkingRank(s.proved, s.heard, s.member)
 	if rank >= s.firstToGo() {
 		return false
 	}

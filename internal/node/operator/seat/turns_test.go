@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 func ranks(members int, rank func(member int) int) (all []int) {
@@ -21,7 +22,7 @@ func TestRanks(t *testing.T) {
 		Keyed:  &api.Keyed{Dealings: []*api.Dealing{{Member: 2}, {Member: 4}, {Member: 3}}},
 		Shares: []*api.Share{{Member: 4}, {Member: 2}, {Member: 5}},
 	}
-	working := func(member int) int { return workingRank(job, job, member) }
+	working := func(member int) int { return records.WorkingRank(job, job, member) }
 	if got := ranks(5, working); !slices.Equal(got, []int{0, 1, 2, 3, 4}) {
 		t.Errorf("dealers rank %v", got)
 	}

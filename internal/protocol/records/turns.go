@@ -1,0 +1,38 @@
+package records
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// EagerSpares may give a share at once, so that a paused member costs no time.
+const EagerSpares = 2
+
+// WorkingRank returns a member's place, from 0, in the line to deal or to give a share. For a share the dealers
+// go first, since they were quick; but in version 2, all who have set an anchor. It takes a job's milestones from proved, and the rest from heard.
+func WorkingRank(proved, heard *api.Job, member int) int {
+	claim := func(member int) (claim int) {
+		if heard.HasLost(member) {
+			return -1
+		}
+		if proved.Stage == api.Stage_STAGE_KEYGEN {
+			return 0
+		}
+		if heard.AnchorOf(member) != nil {
+			claim += 2
+		}
+		if slices.ContainsFunc(proved.Keyed.GetDealings(), func(d *api.Dealing) bool { return int(d.Member) == member }) {
+			claim++
+		}
+		return claim
+	}
+	rank, own := 0, claim(member)
+	for other := 1; other <= len(proved.Drawn.Committee); other++ {
+		if cmp.Or(cmp.Compare(own, claim(other)), cmp.Compare(other, member)) < 0 {
+			rank++
+		}
+	}
+	return rank
+}
