@@ -34,8 +34,12 @@ export interface Organiser {
   status(id: number, options?: Retrying): Promise<Status>;
   /** Gives a poll's status now and as it changes, until it has ended. It may skip a stage, and sees the turnout every 10 s. */
   watch(id: number, options?: Retrying): AsyncGenerator<Status>;
-  /** Waits for a poll to end, and returns what Network.result would. If it fails, the reason is PollFailed. */
-  wait(id: number, options?: Retrying): Promise<Result>;
+  /** Waits for a poll to end, and returns what Network.result would. If it fails, the reason is PollFailed. It opens this key's locked result too, and then says `locked`. */
+  wait(id: number, options?: Retrying): Promise<Result & { locked?: boolean }>;
+  /** Makes a locked result public, for good. It is free, and safe to repeat. */
+  release(id: number, options?: Retrying): Promise<void>;
+  /** Returns the election that a poll is part of, until the network's retention has ended. */
+  election(id: number, options?: Retrying): Promise<Election>;
   /** Puts the close off, up to latestCloseMs. This and `close` return the new close, and are safe to repeat. */
   extend(id: number, closesMs: number, options?: Retrying): Promise<number>;
   /** Closes a poll some 3 s from now. It must have its minimum of ballots; and before earliestCloseMs, or with none its present close, everybody's. */
@@ -87,6 +91,68 @@ export interface StandingRoll {
   createPoll(plan: RollPlan, options?: Retrying): Promise<{ id: number }>;
   /** For Organiser.submitPoll, which refuses it as Stale if the roll has changed since. */
   signPoll(plan: RollPlan, options?: Retrying): Promise<string>;
+
+  /** Like createElection, it refuses a contest that is too small for its minimum. */
+  quoteElection(plan: ElectionPlan, options?: Retrying): Promise<ElectionQuote>;
+  /**
+   * Pays for each contest, waits for their keys, and returns their polls' numbers in order. Members vote with the links that they have.
+   * After any error or crash, call it again with the same plan, its times included, and what was saved last. It launches the
+   * contests that are missing or got no key, and pays for none twice.
+   */
+  createElection(plan: ElectionPlan, options: Launching & Retrying): Promise<{ polls: number[] }>;
+  /**
+   * Withdraws a member's link, and `issue` then gives one in another group. Members is the list as it was before. If they have voted in an
+   * open election and would get other contests in it, the reason is AlreadyVoted, and nothing changes.
+   * Give no link in a new group in any other way. The network sees only links, and would count one in each constituency.
+   */
+  move(place: number, group: Terms["group"], members: Members, options?: Retrying): Promise<void>;
+}
+
+/** Several polls that a member sees as one ballot. Each contest takes from it whatever it lacks, but for its description. */
+export interface ElectionPlan extends Omit<RollPlan, "questions" | "fee"> {
+  title: string;
+  contests: ContestPlan[];
+}
+
+/** Its price, quorum, minimum and turnout go by those who may vote in it. With no fee, it pays the least. */
+export interface ContestPlan extends Partial<Omit<RollPlan, "voters">> {
+  title: string;
+  questions: Asked[];
+  /** The groups that may vote, by the name of their breakdown, which is "Group" for a roll's `groups`. A member must be in one group of each. Without it, all may. */
+  for?: Record<string, string | string[]>;
+  /** Gives results by the roll's groups too. It is off because few ballots have room for 60 of those (journal/election-of-contests.md). */
+  byGroup?: boolean;
+  /** Counts each member once, as a transferable vote must. */
+  unweighted?: boolean;
+}
+
+export interface ElectionQuote {
+  fee: number;
+  /** The present charge, which rises as the network fills. */
+  maxCharge: number;
+  contests: { title: string; voters: number; fee: number; maxCharge: number }[];
+}
+
+export interface Launching {
+  /** Is called before each payment, and must not finish until the text would outlast a crash. */
+  save(text: string): unknown;
+  /** What save was last given for this election, if anything. */
+  saved?: string;
+}
+
+/** Each call does to every contest what the Organiser's does to a poll, or to none if the record of any shows that it would refuse. After an error, call it again. */
+export interface Election {
+  readonly title: string;
+  /** In the ballot's order, with 0 for a contest that has not been launched. */
+  readonly polls: number[];
+  statuses(options?: Retrying): Promise<(Status | undefined)[]>;
+  extend(closesMs: number, options?: Retrying): Promise<void>;
+  close(options?: Retrying): Promise<void>;
+  cancel(options?: Retrying): Promise<void>;
+  /** Each contest has a result, or else says why it failed. */
+  wait(options?: Retrying): Promise<{ title: string; result?: Result & { locked?: boolean }; failure?: string }[]>;
+  /** It is refused until every contest has ended. */
+  release(options?: Retrying): Promise<void>;
 }
 
 /** It is not known yet whether a call took effect. To call again could pay twice: give its request to settle, or a poll's to submitPoll. */
@@ -118,6 +184,8 @@ export interface Plan {
   shuffle?: boolean;
   /** Leaves the poll out of the explorer's lists. That does not make it secret. */
   unlisted?: boolean;
+  /** Keeps the result for this key, until it is released. Voters are told. */
+  locked?: boolean;
 
   rollSize: number;
   /** By default the roll and a tenth more; on a standing roll, at least 20 more. */
@@ -175,6 +243,8 @@ export interface Asked extends Partial<Omit<Question, "options" | "categories">>
   for?: string | Option;
   against?: string | Option;
   abstain?: string | Option;
+  /** The voting page asks it only of those who picked one of these options in each of these earlier picks or motions, which count from 1. That makes it optional. */
+  onlyIf?: { question: number; options: string[] }[];
   /** Limits a pick within each category that is named. */
   categories?: Record<string, { min?: number; max?: number; maxCost?: number }> | Question["categories"];
 }

@@ -15,10 +15,13 @@ import { checkClock, isSignedByQuorum, openWrite, settleWrite, signWrite, writeL
 import { closeNow, defaultLatestClose, extend } from "./organising/closing.js";
 import { committeesFrom, defaultDecryptWindowMs, provesNoLarger } from "./organising/committee.js";
 import { detailsFor } from "./organising/details.js";
+import { findElection, LaunchedElection } from "./organising/election.js";
 import { issuerOf } from "./organising/issuer.js";
 import { endOf, openPollsOf, pollsOf, statusOf, watch } from "./organising/progress.js";
 import { RollBook } from "./organising/rollbook.js";
 import { createInLine, quoteInLine } from "./organising/line.js";
+import { blankLock, lockKeyOf } from "./organising/lock.js";
+import { lockNetworkOf, ownReleaseFrom, release } from "./organising/release.js";
 import { minBallotsOf, showsWeights, spareOf } from "./organising/room.js";
 import { StandingRoll } from "./organising/standing.js";
 import { cellOf, checkCrowds } from "./organising/voters.js";
@@ -156,7 +159,9 @@ class Organiser {
     const nonce = newNonce(this.#secret);
     const registrar = toHex(getPublicKey(ofRoll ?? deriveRegistrar(this.#secret, nonce)));
     const spec = this.#specOf(plan, settings);
-    const signed = signWrite(this.#secret, evidence.id, { request: { ...spec, registrar } }, nonce, ofRoll);
+    const expiresMs = Date.now() + writeLifetimeMs;
+    const lock = spec.lockKey && { lockKey: toBase64(lockKeyOf(lockNetworkOf(evidence), this.#secret, { nonce, expiresMs })) };
+    const signed = signWrite(this.#secret, evidence.id, { request: { ...spec, registrar, ...lock } }, nonce, ofRoll, expiresMs);
     return JSON.stringify({ ...signed, savedAttachment: detailsFor(plan, spec)?.attachment });
   }
 
@@ -199,7 +204,24 @@ class Organiser {
 
   async wait(id, options) {
     await endOf(this.#writer, id, options);
-    return readResult((ask) => this.#writer.read(ask, options), this.#network.evidence, id, options?.signal);
+    let isPrivate;
+    const findRelease = async (call, evidence, record) => {
+      const own = await ownReleaseFrom(call, evidence, record, this.#secret);
+      isPrivate = own.isPrivate;
+      return own.release;
+    };
+    const result = await readResult((ask) => this.#writer.read(ask, options), this.#network.evidence, id, options?.signal, findRelease);
+    return { ...result, ...(isPrivate && { locked: true }) };
+  }
+
+  release(id, options) {
+    return release(this.#writer, id, this.#secret, options);
+  }
+
+  async election(id, options) {
+    const found = await findElection(this.#writer, id, options);
+    if (!found) throw new Refusal("NotFound", `poll ${id} is not part of an election`);
+    return new LaunchedElection(this.#writer, this, found);
   }
 
   extend(id, closesMs, options) {
@@ -240,12 +262,14 @@ class Organiser {
     await Promise.all([book.readAfresh(options), this.#confirmSettings()]);
     const openPolls = (options) => openPollsOf(this.#writer, this.#key, id, options);
     const requesting = { quote: this.quote.bind(this), sign: (plan, options) => this.#sign(plan, options, registrar), submit: this.submitPoll.bind(this) };
-    return new StandingRoll({ book, registrar, networkId: evidence.id, sites: () => urlsOf(this.#latest.settings), openPolls, ...requesting });
+    requesting.balance = (options) => this.#writer.read(async (call) => Number((await call("GetAccount", { account: this.#key })).balance ?? 0), options);
+    return new StandingRoll({ book, registrar, writer: this.#writer, networkId: evidence.id, sites: () => urlsOf(this.#latest.settings), openPolls, ...requesting });
   }
 
-  #specOf({ votesMayShow, tieBreak, spare, language, translations, logo, ...written }, settings) {
+  #specOf({ votesMayShow, tieBreak, spare, language, translations, logo, partOf, locked, ...written }, settings) {
     if (tieBreak !== undefined && tieBreak !== "lot") throw new TypeError('tieBreak can only be "lot"');
-    if (written.locked || written.lockKey) throw new TypeError("this module cannot lock a result; use the command, the console or the Go library");
+    if (written.lockKey) throw new TypeError("give locked: true, and the module makes the lock's key");
+    if (locked) written.lockKey = toBase64(blankLock(lockNetworkOf(this.#network.evidence)));
     const plan = withDefaults(written, settings, spare);
     const { voters, ...spec } = { ...plan, ...weighingOf(plan), tiesByLot: tieBreak === "lot", votesMayShow: votesMayShow === true };
     if (votesMayShow !== true) checkWeights(spec, voters);
@@ -254,7 +278,7 @@ class Organiser {
     if (Number(spec.minBallots) > Number(expected)) throw new RangeError(`the poll could only fail: it needs ${spec.minBallots} ballots (minBallots), and expects at most ${expected} voters`);
     const ofRoll = spec.roll ? { rollSize: 0 } : { registrar: this.#key };
     const request = { ...asVersion3(spec), questions: plan.questions.map(requestedQuestion), ...ofRoll };
-    return { ...request, ...detailsFor({ ...plan, language, translations, logo }, request)?.fields };
+    return { ...request, ...detailsFor({ ...plan, language, translations, logo, partOf }, request)?.fields };
   }
 
   async #request(call, id) {

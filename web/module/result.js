@@ -34,19 +34,19 @@ export async function releaseFrom(call, evidence, { id, requested }) {
   return blobFrom(call, checked(() => evidence.releaseHash(Number(id), response)));
 }
 
-function failureOf(id, record) {
+export function failureOf(id, record) {
   const { failure } = record.final;
   const shutOut = record.sealed && shutOutOf(record);
   const message = `poll ${id} failed: ${failure}${shutOut ? `; ${headlineOf(shutOut).replace(/^./, (first) => first.toLowerCase()).slice(0, -1)}` : ""}`;
   return Object.assign(provedRefusal("PollFailed", message), { failure }, shutOut && { shutOut: true, shutOutSigns: shutOut });
 }
 
-/** read(ask) puts a question to one gateway after another. */
-export async function readResult(read, evidence, id, signal) {
+/** read(ask) puts a question to one gateway after another. An organiser has another way to a release. */
+export async function readResult(read, evidence, id, signal, findRelease = releaseFrom) {
   const { record, open } = await read(async (call) => {
     const record = await endedFrom(call, evidence, id);
     if (record.final.failure) throw failureOf(id, record);
-    return { record, open: await fetchToOpen(record, evidence.genesis.profile, call, await releaseFrom(call, evidence, record)) };
+    return { record, open: await fetchToOpen(record, evidence.genesis.profile, call, await findRelease(call, evidence, record)) };
   });
   return resultOf(record, await open(), signal);
 }

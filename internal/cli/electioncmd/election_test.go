@@ -1,6 +1,7 @@
 package electioncmd_test
 
 import (
+	"crypto/sha256"
 	"encoding/csv"
 	"fmt"
 	"os"
@@ -124,8 +125,12 @@ func TestAWholeElectionEqualsASeparateCount(t *testing.T) {
 			t.Errorf("the audit of %v gives %+v", target, audited)
 		}
 	}
+	digest := sha256.Sum256([]byte(u.Read(fmt.Sprintf("saved/poll-%d.zip", made.Polls[2]))))
+	u.Says("election certificate saved", "The audit passed", "with 18 members", "10 of 12", "Elected: Gus", "was not met", fmt.Sprintf("%x", digest))
+	u.Says(fmt.Sprintf("election certificate saved/poll-%d.zip", made.Polls[2]), "result: Council of the South and East", fmt.Sprintf("%x", digest))
 	os.Remove(filepath.Join(u.Dir, "saved", fmt.Sprintf("poll-%d.zip", made.Polls[1])))
 	u.Refused(command.ExitUnavailable, `"Seat for the North" is missing`, "election audit saved")
+	u.Refused(command.ExitUnavailable, "The audit is incomplete", "election certificate saved")
 	u.Says(fmt.Sprintf("election export %d -o saved", id), "Saved 1 of")
 }
 
@@ -205,13 +210,30 @@ func TestChangesOfTheRollKeepEachContestRight(t *testing.T) {
 
 func TestOneChangeCodeServesAllAMembersContests(t *testing.T) {
 	u := newUnion(t, 6, "North", "South")
-	u.Write("election.yaml", "changes: 1\n"+twoSeats)
+	u.Write("election.yaml", "changes: 2\nearliest-close: 0s\nmin-ballots: 1\n"+twoSeats)
 	polls, pass := u.ask(create).Polls, u.passes("links.csv")[0]
 	_, told, _ := strings.Cut(u.Run("vote "+pass+" Ada Chen"), "Your change code is ")
 	code, _, _ := strings.Cut(told, ".")
-	u.Refused(command.ExitUsage, "one contest at a time", fmt.Sprintf("vote %s --change %s Bram Dara", pass, code))
-	u.Says(fmt.Sprintf("vote %s --change %s --poll %d Bram", pass, code, polls[0]), "It is change 1")
-	u.Says(fmt.Sprintf("vote %s --change %s --poll %d Dara", pass, code, polls[1]), "It is change 1")
+	change := fmt.Sprintf("vote %s --change %s ", pass, code)
+	u.Refused(command.ExitUsage, "nothing was cast", change+"Bram")
+	u.Says(change+fmt.Sprintf("--poll %d Bram", polls[0]), "It is change 1")
+	for range 2 { // from another machine, and then as a repeat, which uses up no change
+		u.Says(change+"Ada Dara --save-in elsewhere", "your whole ballot was counted", "It is change 2", "It is change 1")
+	}
+	// The President's has no change left.
+	partly := u.parse(u.Refused(command.ExitRefused, "", change+"Bram Chen --save-in elsewhere --json"))
+	if partly.Counted != 1 || partly.Contests[0].Outcome != "refused" {
+		t.Errorf("it says %+v", partly)
+	}
+	u.Run("vote " + u.passes("links.csv")[1] + " Ada Eve")
+	u.Run(fmt.Sprint("election close ", polls[0]))
+	var totals []string
+	for _, contest := range u.ask("election results %d --wait", polls[0]).Contests[:2] {
+		totals = append(totals, contest.Questions[0].Options[0].Total.String())
+	}
+	if got := fmt.Sprint(totals); got != "[2 1]" {
+		t.Errorf("Ada and Chen have %s", got)
+	}
 }
 
 func TestTheQuoteNamesMembersWhoHaveNoConstituency(t *testing.T) {

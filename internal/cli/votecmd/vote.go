@@ -96,7 +96,7 @@ nothing that is saved shows your answers, so give none to see the receipt again.
 
 A standing roll's link serves all its polls. If several are open, name one with --poll.
 In an election, give the answers of all your contests in the ballot's order, and they
-are cast together. With --poll, you vote or change your vote in that contest alone.
+are cast or changed together. With --poll, you vote or change in that contest alone.
 
 If the poll lets votes be changed, the first vote prints a change code. Keep it secret.
 With --change and the same link, on any machine, new answers replace the last.`,
@@ -115,7 +115,7 @@ With --change and the same link, on any machine, new answers replace the last.`,
 	// Lets another device check what was encrypted; the gain was not measured. Off, because nothing is cast. Turn
 	// it on to look for a fault: being told in advance, it catches no cheat (journal/cryptography-review.md).
 	cmd.Flags().BoolVar(&b.challenge, "challenge", false, `cast nothing, and save an opened ballot for "quorumglass ballot check"`)
-	for _, other := range []string{"poll", "change", "challenge"} {
+	for _, other := range []string{"poll", "challenge"} {
 		cmd.MarkFlagsMutuallyExclusive("election", other)
 	}
 	return command.User(cmd, func(ctx context.Context, s *command.Session, args []string) (err error) {

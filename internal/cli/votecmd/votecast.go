@@ -124,7 +124,7 @@ func (b *booth) cast(ctx context.Context) (err error) {
 			b.Note("Sending %s again, with the answers that it was made with.", b.path(".ballot"))
 		}
 	}
-	if b.turn > 0 {
+	if b.turn > 0 && b.contest == nil {
 		b.remove(b.beginningPath()) // the ballot has its own
 	}
 	receipt, err := b.send(ctx, kept)

@@ -27,7 +27,7 @@ func (b *booth) beginningPath() string {
 
 // noteBeginning holds a change to its first try, even if that reached nobody.
 func (b *booth) noteBeginning() error {
-	if !b.isChanging() {
+	if !b.isChanging() || b.contest != nil { // whose run has noted it
 		return nil
 	}
 	first, err := b.noteTry(b.beginningPath(), b.began)

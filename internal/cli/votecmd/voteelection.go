@@ -47,7 +47,7 @@ func (b *booth) recallElection() error {
 		return errElectionKnown
 	}
 	text, err := os.ReadFile(b.electionPath())
-	if errors.Is(err, fs.ErrNotExist) || b.challenge || b.isChanging() {
+	if errors.Is(err, fs.ErrNotExist) || b.challenge {
 		return nil
 	} else if err != nil {
 		return err
@@ -66,8 +66,6 @@ func (b *booth) castIfElection(ctx context.Context, unchosen error) error {
 	choice, isChoice := errors.AsType[*voting.ChoiceError](unchosen)
 	if unchosen != errElectionKnown && (!isChoice || !slices.ContainsFunc(choice.Open, election.MayBePart)) {
 		return unchosen
-	} else if b.isChanging() {
-		return command.WithHint(command.UsageError{Err: choice}, "nothing was cast; change one contest at a time, and name it with --poll")
 	}
 	sheet, err := b.findSheet(ctx, choice)
 	if sheet == nil && err == nil {
@@ -135,6 +133,9 @@ func (b *booth) fillIn(ctx context.Context, sheet *voting.Sheet) (booths []*boot
 	code := ballot.NewChangeCode()
 	for i, contest := range sheet.Contests {
 		booths = append(booths, &booth{Session: b.Session, dir: b.dir, client: b.client, pass: b.pass, loginDir: b.loginDir, id: contest.Job.Id, isTold: i > 0, contest: &contestPart{code: code}})
+		if one := booths[i]; b.isChanging() { // which is held to the run's first try
+			one.code, one.isNamed, one.began, one.firstTried = b.code, true, b.began, time.Now()
+		}
 	}
 	if len(b.args) == 0 && b.terminal != nil {
 		b.Note("%s", sheetHeading(sheet))

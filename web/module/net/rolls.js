@@ -59,7 +59,7 @@ export async function laterRollFrom(call, evidence, known) {
   }
 }
 
-/** @typedef {{size?: number, listDigest?: string, generations?: {serial?: number, generation: number}[]}} Change */
+/** @typedef {{size?: number, listDigest?: string, unlessVotedIn?: number[], generations?: {serial?: number, generation: number}[]}} Change */
 
 /** @type {(roll: Roll) => Roll} */
 const copyOf = (roll) => ({ ...roll, generations: new Map(roll.generations), raisedAt: new Map(roll.raisedAt) });

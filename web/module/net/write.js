@@ -44,8 +44,8 @@ async function dateAt(gateway) {
 }
 
 /** Returns a SignedWrite, as the API's JSON has it. A registrar whose word it needs countersigns it. */
-export function signWrite(secret, network, action, nonce, registrar = secret) {
-  const fields = { network, nonce: toBase64(nonce), expiresMs: Date.now() + writeLifetimeMs, ...action };
+export function signWrite(secret, network, action, nonce, registrar = secret, expiresMs = Date.now() + writeLifetimeMs) {
+  const fields = { network, nonce: toBase64(nonce), expiresMs, ...action };
   if (registrar !== secret) fields.countersignature = toBase64(sign(concat(utf8("quorumglass/v3/countersignature\n"), getPublicKey(secret), encode("Write", fields)), registrar));
   const write = encode("Write", fields);
   if (write.length > largestWrite) throw new Refusal("TooLarge", `the write has ${write.length} bytes; the limit is ${largestWrite}`);

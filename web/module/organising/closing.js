@@ -11,7 +11,7 @@ import { statusOf } from "./progress.js";
 
 const dayMs = 86_400_000;
 /** The ledger takes no close that is nearer. */
-const noticeMs = 3000;
+export const noticeMs = 3000;
 /** How long a move is given to reach the ledger at each try, beyond a round trip. A room is waiting for the result, so the first are short. */
 const marginsMs = [300, 700, 2000, 15_000];
 /** The ledger's limit. */
@@ -75,6 +75,13 @@ async function checkExtension(writer, { id, voted, voters, closesMs }, options) 
   const { earliestCloseMs, changes, rollBeginsEmpty } = await writer.read(specFrom, options);
   if (earliestCloseMs || (voted >= voters && !changes && !rollBeginsEmpty)) return;
   throw new Refusal("InvalidJob", `voters were promised that poll ${id} stays open until ${new Date(closesMs).toISOString()}`);
+}
+
+/** Says why the ledger would refuse to bring a close forward. @type {(status: Status, spec: any, soonMs: number) => void} */
+export function checkEarlyClose({ voted, voters, closesMs }, { minBallots, earliestCloseMs = closesMs, changes, rollBeginsEmpty }, soonMs) {
+  if (voted < minBallots) throw new Refusal("InvalidJob", `it has ${voted} of the ${minBallots} ballots that it needs, so nothing was changed`);
+  if (soonMs >= Number(earliestCloseMs) || (voted >= voters && !changes && !rollBeginsEmpty)) return;
+  throw new Refusal("InvalidJob", `voters were promised that it stays open until ${new Date(Number(earliestCloseMs)).toISOString()}, so nothing was changed`);
 }
 
 /**

@@ -5,11 +5,14 @@ import { optionsOf } from "../asking.js";
 import { toBase64, utf8 } from "../bytes.js";
 import { sha256 } from "../crypto/chain.js";
 import { encode } from "../log/encode.js";
+import { conditionsOf } from "./skips.js";
 
 /** @import { Plan } from "../organiser.js" */
 /** @typedef {{question: number, option: number, description: string, link: string, picture?: string}} Detail */
 /** @typedef {{text?: string, description?: string, options: string[], labels?: string[], categories: {name: string}[]}} Question */
 /** @typedef {{title?: string, description?: string, organiser?: string, contact?: string, questions: Question[], breakdowns?: {name: string, groups: string[]}[]}} Spec */
+
+/** @typedef {{election: {title: string, description: string}, contest: number}} PartOf */
 
 /** In bytes, as internal/protocol/records has them. */
 const most = { details: 1 << 20, picture: 128 << 10, description: 4096, link: 1024, title: 256, question: 1024, name: 256, texts: 32 << 10 };
@@ -46,8 +49,8 @@ function optionDetails({ questions }) {
   }));
 }
 
-/** @type {(spec: Spec, options: Detail[], language: string, written: Record<string, string>) => object} */
-function translation(spec, options, language, written) {
+/** @type {(spec: Spec, options: Detail[], language: string, written: Record<string, string>, election?: PartOf["election"]) => object} */
+function translation(spec, options, language, written, election) {
   const phrases = new Map(Object.entries(written).map(([own, other]) => [asSeen(own), other.trim()]));
   let bytes = utf8(spec.contact ?? "").length;
   /** @type {(own: string | undefined, limit: number) => string} */
@@ -81,12 +84,13 @@ function translation(spec, options, language, written) {
   };
   if (bytes > most.texts) throw new RangeError(`in ${language}, the poll's texts have ${bytes} bytes, and the limit is ${most.texts}`);
   const described = options.map(({ question, option, description, link }) => ({ question, option, description: say(description, most.description), link: checkedLink(say(link, most.link), link) }));
-  return { ...texts, options: described.filter(({ description, link }) => description || link) };
+  const ofElection = { electionTitle: say(election?.title, most.title), electionDescription: say(election?.description, most.description) };
+  return { ...texts, ...ofElection, options: described.filter(({ description, link }) => description || link) };
 }
 
 /**
  * Returns a plan's details in base64, with the fields that name them in its request; or nothing.
- * @param {Pick<Plan, "questions" | "language" | "translations" | "logo">} plan
+ * @param {Pick<Plan, "questions" | "language" | "translations" | "logo"> & {partOf?: PartOf}} plan
  * @param {Spec} spec the rest of that request
  */
 export function detailsFor(plan, spec) {
@@ -96,7 +100,10 @@ export function detailsFor(plan, spec) {
   if ((language || others.length > 0) && (![language, ...others].every((tag) => languageTag.test(tag)) || others.includes(language))) {
     throw new TypeError("the poll's language and each of its translations need a tag of their own, such as en or fr-CA");
   }
-  const bytes = encode("Details", { options, language, translations: others.map((tag) => translation(spec, options, tag, translations[tag])), logo: checkedPicture(plan.logo, "the logo") });
+  const bytes = encode("Details", {
+    ...plan.partOf, options, language, conditions: conditionsOf(plan.questions), logo: checkedPicture(plan.logo, "the logo"),
+    translations: others.map((tag) => translation(spec, options, tag, translations[tag], plan.partOf?.election)),
+  });
   if (bytes.length === 0) return undefined;
   if (bytes.length > most.details) throw new RangeError(`the options' descriptions and links take ${bytes.length} bytes with any pictures and translations, and the limit is ${most.details}`);
   return { attachment: toBase64(bytes), fields: { detailsHash: toBase64(sha256(bytes)), detailsSize: bytes.length } };

@@ -98,13 +98,28 @@ async function* listing(writer, request, shape, options) {
   } while (before > 0);
 }
 
-/** @typedef {{id: number, spec: {maxVoters: number, maxWeight: string, unweighted?: boolean, rollRevision?: string, closesMs: string, latestCloseMs?: string}}} OpenPoll */
+/** Allows for contests that were asked for again, and for other elections with the same titles. */
+const mostCandidates = 2048;
+
+/** Returns the numbers of those that one gateway lists since a roll was made, and that are wanted. @type {(call: Call, requester: string, roll: number, isWanted: (job: any) => boolean) => Promise<number[]>} */
+export async function listingFrom(call, requester, roll, isWanted) {
+  const ids = [];
+  for (let before = 0; ; ) {
+    const { jobs = [], next = 0 } = await call("ListJobs", { requester, before });
+    ids.push(...jobs.filter(isWanted).map((/** @type {{id: string}} */ { id }) => Number(id)));
+    if (!(Number(next) < (before || Infinity)) || ids.length > mostCandidates) throw new Refusal("FalseAnswer", "its list does not come to an end");
+    before = Number(next);
+    if (before <= roll) return ids;
+  }
+}
+
+/** @typedef {{id: number, counted?: {size: number, rollRevision?: string}, spec: {electorate?: {limits: object[], size: number}, maxVoters: number, maxWeight: string, unweighted?: boolean, rollRevision?: string, closesMs: string, latestCloseMs?: string}}} OpenPoll */
 
 /** A roll's polls that may still take ballots, on one gateway's word. @type {(writer: Writer, requester: string, roll: number, options?: Retrying) => Promise<OpenPoll[]>} */
 export async function openPollsOf(writer, requester, roll, options) {
   const open = [];
-  for await (const { id, sealed, final, requested } of listing(writer, { requester, openOnly: true }, (job) => job, options)) {
-    if (Number(requested?.spec?.roll) === roll && !sealed && !final) open.push({ id: Number(id), spec: requested.spec });
+  for await (const { id, sealed, final, requested, roll: now } of listing(writer, { requester, openOnly: true }, (job) => job, options)) {
+    if (Number(requested?.spec?.roll) === roll && !sealed && !final) open.push({ id: Number(id), spec: requested.spec, counted: now?.electorate });
   }
   return open;
 }

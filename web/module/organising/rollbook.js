@@ -15,6 +15,8 @@ export const withdrawn = 2 ** 32 - 1;
 export class RollBook {
   /** A standing roll's, once this program has shown a list. @type {import("./admitted.js").Admitted | undefined} */
   admitted;
+  /** By place, the cells that this program has given an election which may be open until some time. @type {{cells: number[], untilMs: number} | undefined} */
+  seating;
   #writer;
   #id;
   #registrar;

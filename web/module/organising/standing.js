@@ -4,26 +4,31 @@ import { fromHex } from "../bytes.js";
 import { formats } from "../crypto/ballot.js";
 import { issuePass } from "../crypto/pass.js";
 import { shuffledNumbers } from "../crypto/registrar.js";
+import { Refusal } from "../refusal.js";
 import { Admitted } from "./admitted.js";
 import { defaultLatestClose } from "./closing.js";
+import { admittedBy, cellIn, contestPlans, inContest, newElectionNonce, openJournal, payForContests } from "./contests.js";
+import { each, guardOfMove, openingOf } from "./election.js";
 import { createInLine } from "./line.js";
 import { withdrawn } from "./rollbook.js";
-import { fits, standingSpareOf } from "./room.js";
-import { cellOf, checkCrowds, linksOf, sizeOf } from "./voters.js";
+import { fits, minBallotsOf, standingSpareOf } from "./room.js";
+import { checkCrowds, linksOf, sizeOf } from "./voters.js";
 
 /** @import { Retrying } from "../quorumglass.js" */
-/** @import { Members, Organiser, RollPlan, Terms } from "../organiser.js" */
+/** @import { ElectionPlan, ElectionQuote, Launching, Members, Organiser, RollPlan, Terms } from "../organiser.js" */
 /** @import { Roll } from "../net/rolls.js" */
 /** @import { OpenPoll } from "./progress.js" */
 /**
  * @typedef {object} Desk is what a roll needs of its organiser.
  * @property {import("./rollbook.js").RollBook} book
+ * @property {import("./writer.js").Writer} writer
  * @property {Uint8Array} registrar
  * @property {string} networkId
  * @property {() => string[]} sites
  * @property {(options?: Retrying) => Promise<OpenPoll[]>} openPolls
  * @property {(plan: any, options?: Retrying) => ReturnType<Organiser["quote"]>} quote
  * @property {(plan: object, options?: Retrying) => Promise<string>} sign
+ * @property {(options?: Retrying) => Promise<number>} balance
  * @property {Organiser["submitPoll"]} submit
  */
 
@@ -59,7 +64,11 @@ export class StandingRoll {
     const serial = this.numberOf(place);
     if (this.#desk.book.isInDoubt(serial)) throw new RangeError("this member's link may have been withdrawn: settle that change first");
     this.#desk.book.admitted?.check(place, weight);
-    const terms = { poll: this.id, serial, generation: generationOf(this.#roll, serial), weight, group: cellOf(this.#roll.breakdowns.map(({ groups }) => groups), group) };
+    const terms = { poll: this.id, serial, generation: generationOf(this.#roll, serial), weight, group: cellIn(this.#roll.breakdowns, { group }) };
+    const { cells = [], untilMs = 0 } = this.#desk.book.seating ?? {};
+    if (Date.now() < untilMs && (cells[place] ?? terms.group) !== terms.group) {
+      throw new RangeError(`an election that may be open has place ${place} in another group, and a link for each could vote in both: use move`);
+    }
     const pass = issuePass(formats[3], this.#desk.registrar, fromHex(this.#desk.networkId), terms);
     return { pass, ...linksOf(this.#desk.sites(), terms, pass) };
   }
@@ -67,7 +76,7 @@ export class StandingRoll {
   /** @type {(members: Members, options?: Retrying) => Promise<void>} */
   async enlarge({ voters, votesMayShow }, options) {
     const { book, openPolls } = this.#desk;
-    await book.change(async (roll) => {
+    await this.#change(voters, async (roll) => {
       if (votesMayShow !== true) checkCrowds(this.#present(roll, voters));
       if (voters.length < roll.size) return false;
       const list = book.admitted?.atLeast(voters) ?? voters;
@@ -81,7 +90,7 @@ export class StandingRoll {
 
   /** Refuses a list that an open poll would not count in full. @type {(roll: Roll, list: Terms[], poll: OpenPoll) => void} */
   #checkRoom(roll, list, { id, spec }) {
-    const electorsAmong = (/** @type {Terms[]} */ some) => this.#present(roll, some, Number(spec.rollRevision ?? 0));
+    const electorsAmong = (/** @type {Terms[]} */ some) => admittedBy(this.#present(roll, some, Number(spec.rollRevision ?? 0)), roll.breakdowns, spec.electorate?.limits);
     const withFirstLinks = list.slice(0, roll.size).filter((_, place) => !roll.generations.get(this.numberOf(place)));
     // If those have weights, the poll was meant to leave weights out.
     if (spec.unweighted && hasWeights(electorsAmong(list)) && !hasWeights(withFirstLinks)) {
@@ -93,7 +102,7 @@ export class StandingRoll {
   /** @type {(place: number, options?: Retrying) => Promise<void>} */
   async replace(place, options) {
     const serial = this.numberOf(place);
-    await this.#desk.book.change(async (roll) => {
+    await this.#change(undefined, async (roll) => {
       await this.#forgetClosed(options);
       return { generations: [{ serial, generation: generationOf(roll, serial) + 1 }] };
     }, options);
@@ -117,7 +126,94 @@ export class StandingRoll {
 
   /** @type {(place: number, options?: Retrying) => Promise<void>} */
   async revoke(place, options) {
-    await this.#desk.book.withdraw(this.numberOf(place), options);
+    const serial = this.numberOf(place);
+    await this.#change(undefined, ({ generations }) => generations.get(serial) !== withdrawn && { generations: [{ serial, generation: withdrawn }] }, options);
+  }
+
+  /** @type {(place: number, group: Terms["group"], members: Members, options?: Retrying) => Promise<void>} */
+  async move(place, group, { voters, votesMayShow }, options) {
+    const { book, writer, openPolls } = this.#desk;
+    const [serial, list] = [this.numberOf(place), voters.map((voter, i) => (i === place ? { ...voter, group } : voter))];
+    const [from, to] = [voters[place], list[place]].map((voter) => cellIn(this.#roll.breakdowns, voter));
+    await this.#change(list, async (roll) => {
+      const present = this.#members(roll, list);
+      if (votesMayShow !== true) checkCrowds(present);
+      const open = await openPolls(options);
+      for (const poll of open) this.#checkRoom(roll, list, poll);
+      return { generations: [{ serial, generation: generationOf(roll, serial) + 1 }], unlessVotedIn: await guardOfMove(writer, open, from, to, options) };
+    }, options, () => book.seating && (book.seating.cells[place] = to));
+  }
+
+  /**
+   * Makes a change, and then tells the ledger the open contests' sizes, so that their turnout is right and they can still close early.
+   * With no whole list, it only confirms those that were right before.
+   * @type {(list: Terms[] | undefined, plan: Parameters<import("./rollbook.js").RollBook["change"]>[0], options?: Retrying, onMade?: () => unknown) => Promise<void>}
+   */
+  async #change(list, plan, options, onMade) {
+    const { book, writer, registrar, openPolls } = this.#desk;
+    const roll = await book.change(plan, options);
+    onMade?.();
+    const contests = roll.breakdowns.length > 0 ? (await openPolls(options)).filter(({ spec }) => spec.electorate) : [];
+    await each(contests, async ({ id, spec, counted = { size: Number(spec.electorate?.size), rollRevision: spec.rollRevision } }) => {
+      const listed = list?.length === roll.size && admittedBy(this.#present(roll, list, Number(spec.rollRevision ?? 0)), roll.breakdowns, spec.electorate?.limits).length;
+      const behind = roll.revision - Number(counted.rollRevision ?? 0);
+      if (behind <= 0 || (listed === false && behind > 1) || (await openingOf(writer, id, options)).stage !== "Voting") return;
+      const setElectorate = { job: id, registrar: roll.registrar, rollRevision: roll.revision, size: Math.max(counted.size, listed || 0) };
+      // These say that it is set already, or a later change sets it, or the contest has closed.
+      await writer.make({ setElectorate }, options, registrar).catch((error) => ["Stale", "TooLate"].includes(error.reason) || Promise.reject(error));
+    });
+  }
+
+  /** @type {(plan: ElectionPlan, options?: Retrying) => Promise<ElectionQuote>} */
+  quoteElection(plan, options) {
+    return this.#desk.book.following((roll) => this.#quoteContests(roll, contestPlans(plan, this.#members(roll, plan.voters), roll.breakdowns, newElectionNonce()).plans, options), options);
+  }
+
+  /** @type {(roll: Roll, plans: Record<string, any>[], options?: Retrying) => Promise<ElectionQuote>} */
+  async #quoteContests(roll, plans, options) {
+    const contests = await each(plans, (plan) => inContest(plan.title, async () => {
+      const { fee, maxCharge } = await this.#desk.quote(planFor(roll, plan), options);
+      return { title: plan.title, voters: plan.voters.length, fee: plan.fee ?? fee, maxCharge };
+    }));
+    return { fee: contests.reduce((total, { fee }) => total + fee, 0), maxCharge: contests.reduce((total, { maxCharge }) => total + maxCharge, 0), contests };
+  }
+
+  /** @type {(plan: ElectionPlan, launching: Launching & Retrying) => Promise<{polls: number[]}>} */
+  async createElection(plan, { saved, save, ...options } = /** @type {any} */ ({})) {
+    if (typeof save !== "function") throw new TypeError("an election takes many payments, so it needs a function that will save them: see Launching");
+    const { book, writer, quote, sign, submit } = this.#desk;
+    const journal = openJournal(saved);
+    return book.following(async (roll) => {
+      const { digest, plans } = contestPlans(plan, this.#members(roll, plan.voters), roll.breakdowns, journal.nonce);
+      if (Object.keys(journal.requests).length === 0) await this.#checkWhole(roll, plans, options);
+      else if (digest !== journal.digest) throw new RangeError("this is not the election whose launch was begun");
+      journal.digest = digest;
+      this.#noteLaunch(roll, plan.voters, plans);
+      const polls = await payForContests(plans, journal, {
+        quote: (asked) => quote(planFor(roll, asked), options),
+        sign: (asked) => sign(planFor(roll, asked), options),
+        submit: (request) => submit(request, options),
+        opening: (id) => openingOf(writer, id, options),
+      }, save);
+      return { polls };
+    }, options);
+  }
+
+  /** Refuses an election of which only a part would be launched, as far as that can be known. @type {(roll: Roll, plans: Record<string, any>[], options?: Retrying) => Promise<void>} */
+  async #checkWhole(roll, plans, options) {
+    const { fee, maxCharge } = await this.#quoteContests(roll, plans, options);
+    const balance = await this.#desk.balance(options);
+    if (balance < fee + maxCharge) throw new Refusal("InsufficientFunds", `the election costs ${fee + maxCharge} and the account holds ${balance}, so no contest was paid for`);
+    await this.#forgetClosed(options);
+  }
+
+  /** @type {(roll: Roll, list: Terms[], plans: Record<string, any>[]) => void} */
+  #noteLaunch(roll, list, plans) {
+    const { book } = this.#desk;
+    const untilMs = Math.max(...plans.map((plan) => Number(plan.latestCloseMs ?? defaultLatestClose(/** @type {any} */ (plan)))));
+    const last = Date.now() < Number(book.seating?.untilMs) ? book.seating : undefined;
+    book.seating = { cells: list.map((voter, place) => last?.cells[place] ?? cellIn(roll.breakdowns, voter)), untilMs: Math.max(untilMs, last?.untilMs ?? 0) };
+    if (plans.some((plan) => !planFor(roll, plan).unweighted)) book.admitted = (book.admitted ?? new Admitted()).with(list, untilMs);
   }
 
   /** @type {(plan: RollPlan, options?: Retrying) => ReturnType<Organiser["quote"]>} */
@@ -146,20 +242,34 @@ export class StandingRoll {
     return generations.size === 0 ? voters : voters.filter((_, place) => place >= size || !hadLeft(this.numberOf(place)));
   }
 
+  /** The present ones, of a whole list. @type {(roll: Roll, voters: Terms[]) => Terms[]} */
+  #members(roll, voters) {
+    if (voters?.length !== roll.size) throw new RangeError(`a poll of this roll needs all its ${roll.size} places, as voters`);
+    return this.#present(roll, voters);
+  }
+
   /** @type {(roll: Roll, plan: RollPlan) => Record<string, unknown>} */
   #planOn(roll, plan) {
-    if (plan.voters?.length !== roll.size) throw new RangeError(`a poll of this roll needs all its ${roll.size} places, as voters`);
-    if ("weightDecimals" in plan) throw new RangeError("weights on a standing roll have no decimals");
-    const voters = this.#present(roll, plan.voters);
-    const spare = standingSpareOf(voters.length, roll.size);
-    const maxVoters = plan.maxVoters ?? voters.length + spare;
-    const isGrouped = voters.some(({ group }) => group !== undefined);
-    return {
-      ...plan, voters, rollSize: voters.length, roll: roll.id, rollRevision: roll.revision, registrar: roll.registrar, breakdowns: roll.breakdowns,
-      spare, unweighted: !hasWeights(voters) && (plan.maxWeight ?? maxVoters) === maxVoters,
-      ...(!isGrouped && { usedBreakdowns: [], groupMinimum: 0 }),
-    };
+    return planFor(roll, { ...plan, voters: this.#members(roll, plan.voters) });
   }
+}
+
+/** The plan's voters are those who may vote in it. @type {(roll: Roll, plan: Record<string, any>) => Record<string, unknown>} */
+function planFor(roll, plan) {
+  if ("weightDecimals" in plan) throw new RangeError("weights on a standing roll have no decimals");
+  /** @type {Terms[]} */
+  const voters = plan.voters;
+  const spare = standingSpareOf(voters.length, roll.size);
+  const maxVoters = plan.maxVoters ?? voters.length + spare;
+  const isGrouped = voters.some(({ group }) => group !== undefined);
+  if (plan.partOf && (plan.minBallots ?? minBallotsOf(voters.length)) > voters.length) {
+    throw new RangeError(`it is too small for its minimum: it needs ${plan.minBallots ?? minBallotsOf(voters.length)} ballots (minBallots), and its voters number ${voters.length}`);
+  }
+  return {
+    ...plan, rollSize: voters.length, roll: roll.id, rollRevision: roll.revision, registrar: roll.registrar, breakdowns: roll.breakdowns,
+    spare, unweighted: !hasWeights(voters) && (plan.maxWeight ?? maxVoters) === maxVoters,
+    ...(!isGrouped && { usedBreakdowns: [], groupMinimum: 0 }),
+  };
 }
 
 /** @type {(roll: Roll, serial: number) => number} */
