@@ -9,10 +9,15 @@ import (
 // It serves for titles, descriptions, options, labels, categories, links and groups. What it lacks is shown as it is.
 type Translations = organising.Phrasebook
 
+// An OnlyIf has the voting page ask a question only of those who picked one of some Options in an earlier Pick or Motion, whose number counts from 1.
+type OnlyIf = organising.OnlyIf
+
 // details is for the poll's request. Election has the title and description of one, or is nil.
 func (p Poll) details(spec *api.JobSpec, election *api.Election) *api.Details {
 	details := &api.Details{Language: p.Language, Logo: p.Logo}
 	for i, q := range p.Questions {
+		conditions, _ := organising.Conditions(spec.GetQuestions(), i, q.OnlyIf) // Network.check gives the error
+		details.Conditions = append(details.Conditions, conditions...)
 		for j := range max(len(q.Details), len(q.Pictures)) {
 			o := &api.Details_Option{Question: uint32(i), Option: uint32(j)}
 			if j < len(q.Details) {

@@ -50,6 +50,9 @@ type Question struct {
 	// It is off because a Ranking then takes twice the slots; set it if voters may not know every option.
 	Ties bool
 
+	// OnlyIf must all hold for a Pick, a Scale or a Number to be asked, which makes it Optional. No proof enforces that.
+	OnlyIf []OnlyIf
+
 	// Details and Costs go by option.
 	Details []Detail
 	Costs   []uint64
@@ -175,7 +178,11 @@ func msOf(t time.Time) int64 {
 // It also names the details in the spec, since they are part of the price.
 func (n *Network) check(poll Poll, spec *api.JobSpec) error {
 	for i, q := range poll.Questions {
-		if _, err := q.options(); err != nil {
+		_, err := q.options()
+		if err == nil {
+			_, err = organising.Conditions(spec.Questions, i, q.OnlyIf)
+		}
+		if err != nil {
 			return api.Refuse(api.Reason_REASON_MALFORMED, "question %d %v", i+1, err)
 		}
 	}

@@ -47,7 +47,7 @@ func (q Question) message() *api.Question {
 	}
 	m := &api.Question{
 		Text: q.Text, Description: q.Description, Kind: api.Question_Kind(q.Kind), Options: q.Options, Min: q.Min, Max: q.Max,
-		Labels: q.Labels, Optional: q.Optional, Variance: q.Variance, Ties: q.Ties,
+		Labels: q.Labels, Optional: q.Optional || len(q.OnlyIf) > 0, Variance: q.Variance, Ties: q.Ties,
 		Costs: q.Costs, MaxCost: q.MaxCost, Points: q.Points, Seats: q.Seats, Funds: q.Funds,
 	}
 	for _, c := range q.Categories {

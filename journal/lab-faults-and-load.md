@@ -109,6 +109,7 @@ may have struck it a millisecond earlier.
 | `federation`, `federation-tenth` | 20,000 polls close in one second as nodes die, on many machines; and a tenth of that |
 | `brownout` | large committees at 80 ms round trips, with 30% of the operators slow |
 | `noon` | 3,000 polls close in one second |
+| `union` | one election of 12,000 members: a national contest and nine constituencies, extended and closed together, under faults |
 | `elections` | every kind of election, changed votes and moved closes, with faults on boxes |
 | `storm` | every kind of fault, overlapping and repeating, on operators, gateways and five replicas |
 

@@ -127,5 +127,5 @@ func (p *player) readStretch(ctx context.Context, from uint64, turn int) (s stre
 
 func chargeable(event *api.Event) bool {
 	w, _ := records.ActionOf(cmp.Or(event.Signed...))
-	return event.GetRequested() != nil || w.GetTransfer() != nil || w.GetRegister() != nil || w.GetRotate() != nil || w.GetEntrust() != nil
+	return event.GetRequested() != nil || event.GetRollMade() != nil || w.GetTransfer() != nil || w.GetRegister() != nil || w.GetRotate() != nil || w.GetEntrust() != nil
 }

@@ -11,14 +11,15 @@ import (
 // A ballotList gathers the ledger's own word of the ballots in a poll's sum.
 type ballotList struct {
 	history.Counted
-	job *api.Job
+	job  *api.Job
+	plan *plan.Poll
 }
 
 func (l *ballotList) add(serial uint32, digest []byte, timeMs int64) {
 	if timeMs >= l.job.ClosesMs() {
 		l.AfterClose++
 	}
-	l.Serials, l.Ballots = append(l.Serials, int(serial)), append(l.Ballots, history.Short(digest))
+	l.Serials, l.Ballots = append(l.Serials, l.plan.SerialOf(int(serial))), append(l.Ballots, history.Short(digest))
 }
 
 // listsEarly reports whether a poll's rows may be dropped before the run ends, and so are read as soon as it has ended.
@@ -28,7 +29,7 @@ func (p *player) listsEarly() bool {
 }
 
 func (p *player) listBallots(ctx context.Context, poll *plan.Poll) {
-	list := &ballotList{history.Counted{Poll: poll.Index}, p.tracker.Job(poll.Index)}
+	list := &ballotList{history.Counted{Poll: poll.Index}, p.tracker.Job(poll.Index), poll}
 	if err := p.readRows(ctx, list); err != nil {
 		p.log.Troublef("listing the ballots of poll %d: %v", poll.Index, err)
 		return

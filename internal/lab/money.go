@@ -37,7 +37,7 @@ func (s *session) feeOf(poll *plan.Poll) uint64 {
 	}
 	terms := &api.JobSpec{
 		Committee: uint32(poll.Group.Committee),
-		MaxVoters: uint32(max(poll.Serials(), poll.Group.MinBallots)),
+		MaxVoters: uint32(max(poll.Room(), poll.Group.MinBallots)),
 		ClosesMs:  history.Duration(latest + poll.Group.Windows.Decrypt).Milliseconds(),
 		Changes:   uint32(poll.Group.Changes.Allowed),
 	}
@@ -56,6 +56,9 @@ func (p *player) fund(ctx context.Context) (err error) {
 	}
 	if err := group.Wait(); err != nil {
 		return fmt.Errorf("funding the requesters: %w", err)
+	}
+	if err := p.makeRoll(ctx); err != nil {
+		return err
 	}
 	p.balancesBefore, err = p.balances(ctx)
 	return err

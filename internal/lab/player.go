@@ -31,6 +31,7 @@ type player struct {
 	client, voting *client.Client
 	balancesBefore *history.Balances
 	charges        chargeReader
+	election       electionSetup
 }
 
 func newPlayer(s *session, part, parts int) (p *player, err error) {
@@ -68,14 +69,14 @@ func (s *session) gatewayNames() map[string]string {
 func (p *player) leads() bool { return p.part == 0 }
 
 // observes deals the jobs out among the players, since no one machine could check 20,000 tallies in time.
-func (p *player) observes(job uint64) bool { return int(job-1)%p.parts == p.part }
+func (p *player) observes(job uint64) bool { return int(job-p.firstJob())%p.parts == p.part }
 
 // watchedJobs returns the jobs that this player will observe, or nil if it must hear of all.
 func (p *player) watchedJobs() (jobs []uint64) {
 	const mostInAWatch = 4096
 	for job := range uint64(len(p.plan.Polls)) {
-		if p.observes(job + 1) {
-			jobs = append(jobs, job+1)
+		if p.observes(job + p.firstJob()) {
+			jobs = append(jobs, job+p.firstJob())
 		}
 	}
 	if p.parts == 1 || len(jobs) > mostInAWatch {
@@ -151,18 +152,22 @@ func questionOf(q workload.Question) *api.Question {
 	return question
 }
 
+func (p *player) titleOf(poll *plan.Poll) string {
+	return fmt.Sprintf("%s, poll %d", p.plan.Workload.Name, poll.Index)
+}
+
 func (p *player) spec(poll *plan.Poll) *api.JobSpec {
 	group := poll.Group
 	spec := &api.JobSpec{
-		Title:           fmt.Sprintf("%s, poll %d", p.plan.Workload.Name, poll.Index),
+		Title:           p.titleOf(poll),
 		Questions:       []*api.Question{questionOf(group.Question)},
 		Groups:          groupNames(group.Groups),
 		GroupMinimum:    uint32(group.LeastReleased()),
 		Committee:       uint32(group.Committee),
 		Threshold:       uint32(group.Threshold),
 		Registrar:       keyfile.Public(p.registrar),
-		MaxVoters:       uint32(max(poll.Serials(), group.MinBallots)),
-		MaxWeight:       poll.TotalWeight(max(poll.Serials(), group.MinBallots)),
+		MaxVoters:       uint32(max(poll.Room(), group.MinBallots)),
+		MaxWeight:       poll.TotalWeight(max(poll.Room(), group.MinBallots)),
 		MinBallots:      uint32(max(group.MinBallots, 1)),
 		ClosesMs:        p.log.Time(poll.FirstCloses).UnixMilli(),
 		KeygenWindowMs:  history.Duration(group.Windows.KeyGen).Milliseconds(),
@@ -196,7 +201,7 @@ func (p *player) request(ctx context.Context, poll *plan.Poll) bool {
 	key := p.requesters[poll.Index]
 	request := history.Request{Poll: poll.Index, Sent: p.log.Now(), Account: p.names.Of(keyfile.Public(key)), Fee: p.feeOf(poll)}
 	var err error
-	if request.Job, err = organising.New(p.client).Request(ctx, key, p.spec(poll)); err != nil {
+	if request.Job, err = p.send(ctx, poll); err != nil {
 		request.Error = err.Error()
 	}
 	request.Answered = p.log.Now()

@@ -241,8 +241,13 @@ func (d *Desk) reviewElection(ctx context.Context, c *client.Client, key ed25519
 	review.Warnings = append(review.Warnings, untranslated(p.Plan, draft.Texts())...)
 	for i, quote := range quotes {
 		spec, voters := quote.Spec, draft.Requests[i].Voters
+		forecasts, err := plan.Forecast(spec, nil, draft.Requests[i].Crowds)
+		if err != nil {
+			return nil, inContest(spec.Title, err)
+		}
+		terms := append(plan.Terms(spec, draft.Requests[i].Details, voters), plan.ForecastTerms(spec, forecasts)...)
 		review.Voters = max(review.Voters, voters.Voters)
-		review.Contests = append(review.Contests, ContestReview{spec.Title, plan.DescribeElectorate(spec), voters.Voters, spec.MinBallots, plan.Terms(spec, voters), quote.Total()})
+		review.Contests = append(review.Contests, ContestReview{spec.Title, plan.DescribeElectorate(spec), voters.Voters, spec.MinBallots, terms, quote.Total()})
 		if !spec.Unweighted && voters.Weight != uint64(voters.Voters) && spec.VotesMayShow {
 			review.Distinctive++
 		}

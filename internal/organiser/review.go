@@ -224,6 +224,8 @@ type Review struct {
 	MinBallots   uint32      `json:"min_ballots"`
 	GroupMinimum uint32      `json:"group_minimum"`
 	Warnings     []string    `json:"warnings"`
+	// Withheld says which groups would get no result at each turnout, if any would.
+	Withheld []plan.Term `json:"withheld,omitempty"`
 	// Distinctive counts the voters whose votes may show.
 	Distinctive int    `json:"distinctive"`
 	ClosesMs    int64  `json:"closes_ms"`
@@ -294,7 +296,14 @@ func (d *Desk) Review(ctx context.Context, id string) (*Review, error) {
 	if members := proposed.crowds.Size().Voters; members > 0 {
 		review.Voters, review.Spare = members, spec.MaxVoters-members
 	}
-	review.Terms = plan.Terms(spec, cmp.Or(proposed.crowds.Size(), proposed.voters.Size()))
+	review.Terms = plan.Terms(spec, proposed.details, cmp.Or(proposed.crowds.Size(), proposed.voters.Size()))
+	forecasts, err := plan.Forecast(spec, proposed.voters, proposed.crowds)
+	if err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(forecasts, func(f organising.Forecast) bool { return len(f.Withheld) > 0 }) {
+		review.Withheld = plan.ForecastTerms(spec, forecasts)
+	}
 	if !spec.Unweighted {
 		review.Distinctive += proposed.crowds.Exposed()
 	}

@@ -11,6 +11,7 @@ import (
 	counting "github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/display"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
@@ -34,6 +35,7 @@ type Question struct {
 	Funds      uint64                 `json:"funds,omitempty"`
 	Majority   string                 `json:"majority,omitempty"`
 	Rule       string                 `json:"rule,omitempty"`
+	OnlyIf     []organising.OnlyIf    `json:"only_if,omitempty"`
 	// Details has every option, if any has more than its text.
 	Details []optionView `json:"details,omitempty"`
 
@@ -53,7 +55,7 @@ func DescribeQuestions(spec *api.JobSpec, details *api.Details) (views []Questio
 		v := Question{
 			Text: display.Plain(q.GetText()), Description: oneLine(q.GetDescription()), Kind: p.Kind,
 			Options: make([]string, rule.Options), Min: rule.Min, Max: rule.Max, Optional: rule.Optional, Ties: rule.Ties,
-			Points: p.Points, MaxCost: p.MaxCost, Categories: p.Categories, Seats: p.Seats, Funds: p.Funds, Majority: p.Majority, Rule: p.Rule,
+			Points: p.Points, MaxCost: p.MaxCost, Categories: p.Categories, Seats: p.Seats, Funds: p.Funds, Majority: p.Majority, Rule: p.Rule, OnlyIf: p.OnlyIf,
 			Shape: rule, decimals: counting.Decimals(spec.WeightDecimals),
 		}
 		if !slices.Equal(p.Options, plan.Options(q.Options...)) {
@@ -87,6 +89,9 @@ func WriteQuestions(w io.Writer, questions []Question) {
 		fmt.Fprintf(w, "\n%s (%s)\n", q.Text, q.instruction())
 		if q.Description != "" {
 			fmt.Fprintf(w, "  %s\n", q.Description)
+		}
+		for _, skip := range q.OnlyIf {
+			fmt.Fprintf(w, "  Answer only if %s, and otherwise give none.\n", display.Plain(skip.String()))
 		}
 		for i, option := range q.Options {
 			if q.Kind == "motion" && i < len(counting.Sides) && option != counting.Sides[i] {

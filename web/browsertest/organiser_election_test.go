@@ -38,7 +38,7 @@ func TestTheModuleRunsAnElection(t *testing.T) {
 			({ polls } = await roll.createElection(written, { saved, save }).catch((error) => (assert.match(error.message, /crash/), {})));
 			if (tries === 0) await assert.rejects(roll.createElection({ ...written, title: "Other" }, { saved, save }), /not the election/);
 		}
-		assert.equal((await Array.fromAsync(organiser.polls())).length, 3);
+		assert.equal((await organiser.polls().next()).value.id, roll.id + 3);
 
 		const passOf = (place) => roll.issue(place, voters[place]).pass;
 		await cast(polls[0], passOf(0), [0]);
@@ -76,20 +76,21 @@ func TestTheModuleRunsAnElection(t *testing.T) {
 	}
 }
 
-// The ledger takes only the one true release, so it is the judge. A transferable vote of many voters has many planes and runs in its slice.
+// The ledger takes only the one true release, so it is the judge. Many options by many groups give its slice many planes, in two runs.
 func TestTheModuleReleasesAWidePollAndWritesSkips(t *testing.T) {
 	inBrowser(t)
 	n := startNetwork(t, *electionProfile, 5, 2)
 	n.organise(t, n.gateway, false, fmt.Sprintf(moduleVoters, n.Genesis.ID())+`
-		const questions = [{ options: ["Bus", "Car"] }, { kind: "stv", options: ["a", "b"] }, { options: ["Petrol", "Electric"], onlyIf: [{ question: 1, options: ["Car"] }] }];
-		const wide = { ...shared, committee: 5, rollSize: 1900, questions };
+		const names = (length) => Array.from({ length }, (_, i) => "n" + i);
+		const questions = [{ options: ["Bus", "Car"] }, { options: names(90), seats: 1 }, { options: ["Petrol", "Electric"], onlyIf: [{ question: 1, options: ["Car"] }] }];
+		const wide = { ...shared, committee: 5, rollSize: 10, groups: names(60), questions };
 		await assert.rejects(organiser.quote({ ...wide, questions: questions.toReversed() }), /only on an earlier pick/);
 		const poll = await organiser.createPoll({ ...wide, ...(await organiser.quote(wide)) });
-		await cast(poll.id, poll.issue(0).pass, [0], [2, 1], []);
-		assert.deepEqual((await network.presentation(poll.id)).conditions, [{ question: 2, earlier: 0, options: [1] }]);
+		await cast(poll.id, poll.issue(0, { group: "n3" }).pass, [0], [89], []);
+		assert.deepEqual((await network.presentation(poll.id)).textsIn().questions[2].conditions, [{ earlier: 0, options: [1] }]);
 		while ((await organiser.status(poll.id)).voted === 0) await new Promise((resolve) => setTimeout(resolve, 100));
 		await organiser.close(poll.id);
-		assert.deepEqual((await organiser.wait(poll.id)).questions[1].winners, ["b"]);
+		assert.deepEqual((await organiser.wait(poll.id)).questions[1].winners, ["n89"]);
 		await organiser.release(poll.id);
-		assert.deepEqual((await network.result(poll.id)).questions[1].winners, ["b"]);`)
+		assert.deepEqual((await network.result(poll.id)).questions[1].winners, ["n89"]);`)
 }

@@ -5,6 +5,15 @@ import type { ConnectOptions, Poll, Question, Refusal, Result, Retrying } from "
 /** key is the text of a key file. Its account pays for polls, and it signs their passes. */
 export function connectOrganiser(options: ConnectOptions & { key: string }): Promise<Organiser>;
 
+/** Says which groups would get no result of their own if 100, 50, 25 or 10 percent voted. It needs the plan's voters, and no network. */
+export function predictWithheld(plan: Pick<Plan, "voters" | "groups" | "breakdowns" | "groupMinimum" | "cellMin">): Forecast[];
+
+/** At 100 percent it is exact. Below, it has the groups that most of a few random draws lose. */
+export interface Forecast {
+  percent: number;
+  withheld: { breakdown?: string; group: string; voters: number }[];
+}
+
 export interface Organiser {
   /**
    * Returns once the signed log shows the request. The poll has its key a moment later. If the error

@@ -30,6 +30,8 @@ import { checked, Refusal } from "./refusal.js";
 import { readResult } from "./result.js";
 import { weighingOf } from "./weighing.js";
 
+export { predictWithheld } from "./organising/forecast.js";
+
 /** The charge rises with each poll that is sold, so one that was only quoted may be this many times more. */
 const chargeHeadroom = 2;
 const minuteMs = 60_000;
@@ -333,7 +335,7 @@ function checkWeights({ rollSize, maxVoters, maxWeight }, voters) {
 function asVersion3({ groups = [], breakdowns = [], cellMin, ...spec }) {
   if (groups.length > 0 && breakdowns.length > 0) throw new TypeError("a poll has groups or breakdowns, and not both");
   if (groups.length > 0) breakdowns = [{ name: "Group", groups }];
-  return { breakdowns, usedBreakdowns: [...breakdowns.keys()], cellMinimum: cellMin ?? Math.min(5, spec.groupMinimum), ...spec, version: 3 };
+  return { breakdowns, usedBreakdowns: [...breakdowns.keys()], cellMinimum: cellMin ?? Math.min(5, spec.groupMinimum), ...spec, version: spec.electorate ? 4 : 3 };
 }
 
 /** The same defaults as the Go client's. */

@@ -329,9 +329,9 @@ func (cr *creation) quote(ctx context.Context, s *command.Session, c *client.Cli
 		s.Warn("%s", warning)
 	}
 	warnOfSmallGroups(s, quote.Spec, list.Groups(list.Roll))
-	voters := list.Roll.Size()
+	voters, crowds := list.Roll.Size(), organising.Crowds(nil)
 	if cr.electorate != nil {
-		voters = cr.electorate.Crowds.Size()
+		voters, crowds = cr.electorate.Crowds.Size(), cr.electorate.Crowds
 		marks, err := cr.standing.PriceOfMarks(ctx, cr.standing.ID)
 		if err != nil {
 			return nil, err
@@ -340,8 +340,8 @@ func (cr *creation) quote(ctx context.Context, s *command.Session, c *client.Cli
 			s.Warn("members left this roll under version 3.0; telling the ledger, so that turnout leaves them out, costs %d more, once", marks)
 		}
 	}
-	v, err := newQuoteView(ctx, c, quote, voters)
-	if err != nil {
+	v, err := newQuoteView(ctx, c, quote, cr.plan.Details(spec), voters)
+	if err := cmp.Or(err, v.foretell(quote.Spec, list.Roll, crowds)); err != nil {
 		return nil, err
 	}
 	if list.Encoding == roll.Windows1252 {

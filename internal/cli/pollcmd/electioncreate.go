@@ -162,7 +162,10 @@ func (ec *electionCreation) quote(ctx context.Context, s *command.Session, d *el
 	} else {
 		forRoll, err = ec.register.PriceOfMarks(ctx, ec.register.ID)
 	}
-	return newElectionQuoteView(d, quotes, forRoll, ec.sample), quotes, err
+	if err == nil {
+		v, err = newElectionQuoteView(d, quotes, forRoll, ec.sample)
+	}
+	return v, quotes, err
 }
 
 func (ec *electionCreation) onlyQuote(ctx context.Context, s *command.Session) error {

@@ -8,6 +8,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client/election"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/protocol/price"
 	"github.com/quorumglass/quorumglass/internal/resultview"
@@ -36,20 +37,26 @@ type contestQuoteView struct {
 	Fee        uint64      `json:"fee"`
 	Charge     uint64      `json:"charge"`
 	Total      uint64      `json:"total"`
+
+	Withheld []organising.Forecast `json:"withheld,omitempty"`
 }
 
-func newElectionQuoteView(d *election.Draft, quotes election.Quotes, forRoll uint64, sample rollView) electionQuoteView {
+func newElectionQuoteView(d *election.Draft, quotes election.Quotes, forRoll uint64, sample rollView) (electionQuoteView, error) {
 	sum := quotes.Sum()
 	sum.Charge = price.Add(sum.Charge, forRoll)
 	v := electionQuoteView{Title: d.Title, Fee: sum.Fee, Charge: sum.Charge, ForRoll: forRoll, Total: sum.Total(), Warnings: d.Warnings(), Skipped: sample.Skipped, sample: sample}
 	v.KeptBy = plan.KeptBy(quotes[0].Keepers, quotes[0].Spec.Threshold)
 	for i, quote := range quotes {
 		spec, voters := quote.Spec, d.Requests[i].Voters
-		terms := append(describeQuote(quote, voters).Terms,
+		described := describeQuote(quote, d.Requests[i].Details, voters)
+		if err := described.foretell(spec, nil, d.Requests[i].Crowds); err != nil {
+			return v, err
+		}
+		terms := append(described.Terms,
 			plan.Term{Name: "For", Text: plan.DescribeElectorate(spec)}, plan.Term{Name: "Fewest ballots", Text: fmt.Sprint(spec.MinBallots)})
-		v.Contests = append(v.Contests, contestQuoteView{spec.Title, voters.Voters, spec.MinBallots, terms, quote.Fee, quote.Charge, quote.Total()})
+		v.Contests = append(v.Contests, contestQuoteView{spec.Title, voters.Voters, spec.MinBallots, terms, quote.Fee, quote.Charge, quote.Total(), described.Withheld})
 	}
-	return v
+	return v, nil
 }
 
 func (v electionQuoteView) WriteText(w io.Writer) {

@@ -3,12 +3,15 @@ package votecmd
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/display"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/resultview"
 )
 
@@ -26,19 +29,28 @@ func (b *booth) askForAnswers(ctx context.Context) error {
 	if poll.Job.GetStage() > api.Stage_STAGE_VOTING {
 		return api.Refuse(api.Reason_REASON_TOO_LATE, "poll %d has closed", b.id)
 	}
-	questions := resultview.DescribeQuestions(poll.Job.Spec(), b.Details(fetching, b.client.Client, poll.Job))
+	details := b.Details(fetching, b.client.Client, poll.Job)
+	questions := resultview.DescribeQuestions(poll.Job.Spec(), details)
 	cancel()
 
 	b.Note("Poll %d: %s", b.id, display.Plain(poll.Job.Spec().GetTitle()))
 	b.warnOfSecrecy(poll)
 	var texts []string
+	var answers []voting.Answer
 	for i, q := range resultview.Questions(poll.Job.Spec()) {
-		resultview.WriteQuestions(b.Notes, questions[i:i+1])
-		text, err := b.askUntilValid(ctx, q)
-		if err != nil {
-			return err
+		text := "none"
+		if q.Kind != "pick" {
+			text = strings.Join(slices.Repeat([]string{text}, len(q.Options)), ",")
 		}
-		texts = append(texts, text)
+		if !organising.IsSkipped(details.GetConditions(), answers) {
+			questions[i].OnlyIf = nil
+			resultview.WriteQuestions(b.Notes, questions[i:i+1])
+			if text, err = b.askUntilValid(ctx, q); err != nil {
+				return err
+			}
+		}
+		answer, _ := parseAnswer(q, text) // it is one that will do
+		texts, answers = append(texts, text), append(answers, answer)
 	}
 	b.args, b.isAsked, b.began = texts, true, time.Now()
 	return nil

@@ -50,7 +50,7 @@ func (j *judge) work(p *Poll) {
 
 // hasNoTurnLeft reports whether a poll of edition 5 can take no more ballots, and so awaits no gateway.
 func (j *judge) hasNoTurnLeft(p *Poll) bool {
-	return j.inFifthAt(p.Closes) && p.Group.Changes.Allowed == 0 && len(p.Acknowledged) >= max(p.Serials(), p.Group.MinBallots)
+	return j.inFifthAt(p.Closes) && p.Group.Changes.Allowed == 0 && len(p.Acknowledged) >= max(p.Room(), p.Group.MinBallots)
 }
 
 // isLongDead reports whether a gateway must not add D to a seal that is otherwise due at some time. That takes

@@ -21,6 +21,9 @@ type Plan struct {
 	Workload *workload.Workload
 	Polls    []*Poll
 	Strikes  []*Strike
+	// These are of the election, if there is one.
+	Contests                []*Poll
+	Members, Constituencies int
 }
 
 // Poll is one poll of a group.
@@ -33,6 +36,8 @@ type Poll struct {
 	Voters              int
 	// FirstVoter is how many serials the polls before it have, which numbers voters through all of them.
 	FirstVoter int
+	// Seat is nil unless the poll is a contest.
+	Seat *Seat
 	// Extras counts the submissions beyond each voter's own ballot.
 	Extras struct{ Resent, Double, Invalid, Late int }
 	// changes has how often each of the voters who vote again does so.
@@ -53,6 +58,7 @@ func New(w *workload.Workload) *Plan {
 			p.Polls, poll.FirstVoter, voters = append(p.Polls, poll), voters, voters+poll.Serials()
 		}
 	}
+	p.seatContests()
 	for i := range w.Faults {
 		p.Strikes = append(p.Strikes, p.strikesOf(i)...)
 	}

@@ -15,7 +15,10 @@ import (
 
 // makeBallots returns the bytes of each of a voter's submissions.
 func (c *Crowd) makeBallots(v *voter) ([][]byte, error) {
-	pass := organising.New(c.Client).IssueInGroup(c.Registrar, v.poll.Job.GetId(), uint32(v.serial), v.plan.Weight(v.serial), uint32(v.plan.GroupOf(v.serial)))
+	passOf := func(number, cell int) client.Pass {
+		return organising.New(c.Client).IssueInGroup(c.Registrar, v.poll.Job.RollID(), uint32(number), v.plan.Weight(v.serial), uint32(cell))
+	}
+	pass := passOf(v.plan.NumberOf(v.serial), v.plan.CellOf(v.serial))
 	ballots := make([][]byte, len(v.numbers))
 	code := ballot.NewChangeCode()
 	last := 0 // the ballot that the next change replaces
@@ -23,7 +26,9 @@ func (c *Crowd) makeBallots(v *voter) ([][]byte, error) {
 		submission := v.submissions[number]
 		answers := []voting.Answer{submission.Answer}
 		made, err := new(voting.Ballot), error(nil)
-		switch {
+		switch outsider, cell, isLimited := v.plan.Outsider(); {
+		case submission.Kind == plan.Ineligible && isLimited:
+			made.Data, _, err = v.poll.Crypto().Make(passOf(outsider, cell), answers)
 		case submission.Kind == plan.Resent:
 			made.Data = ballots[0]
 		case submission.Kind.Invalid():

@@ -23,6 +23,8 @@ type Workload struct {
 	Faults  []Fault `json:"faults,omitempty"`
 	// Devices, if set, gives each voter a client and TLS connections of their own, and has them open the poll before they vote.
 	Devices *Devices `json:"devices,omitempty"`
+	// Election, if set, is the standing roll of the groups that are a Contest.
+	Election *Election `json:"election,omitempty"`
 	// BestRate is the receipts a second that this network gave on a ramp. Groups that have a Load are sized by it.
 	BestRate float64 `json:"best_rate,omitempty"`
 }
@@ -80,6 +82,7 @@ type Group struct {
 	// Breakdowns takes the place of Groups, with the number of groups in each of several that overlap.
 	Breakdowns []int `json:"breakdowns,omitempty"`
 
+	Contest Contest `json:"contest,omitempty"`
 	Changes Changes `json:"changes,omitzero"`
 	Moves   []Move  `json:"moves,omitempty"`
 

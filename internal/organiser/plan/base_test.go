@@ -30,7 +30,7 @@ func TestAMajoritysBaseIsSignedIntoTheRequest(t *testing.T) {
 		if spec, err := p.Spec(voters, roll.Form{Decimals: 2}, nil); err != nil {
 			got = err.Error()
 		} else {
-			for _, term := range Terms(spec, voters.Size()) {
+			for _, term := range Terms(spec, nil, voters.Size()) {
 				got += term.Text + "\n"
 			}
 			if copied := Written(spec, nil)[0].MajorityOf; copied != test.of && test.of != "Voting" {

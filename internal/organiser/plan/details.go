@@ -17,7 +17,9 @@ func (p *Poll) Details(spec *api.JobSpec) *api.Details { return p.detailsIn(spec
 func (p *Poll) detailsIn(spec *api.JobSpec, election *api.Election) *api.Details {
 	details := &api.Details{Language: p.Language, Logo: p.Logo.Bytes()}
 	for i, q := range p.Questions {
-		options, _ := q.options() // Questions gives the error
+		options, _ := q.options() // Questions gives these errors
+		conditions, _ := organising.Conditions(spec.GetQuestions(), i, q.OnlyIf)
+		details.Conditions = append(details.Conditions, conditions...)
 		for j, o := range options {
 			if q.kind() != "pick" { // whose record alone has categories
 				o.Description = o.Category + "\n" + o.Description

@@ -82,6 +82,7 @@ func (e *Election) Draft(whole Electorate, columns []string, now time.Time) (*el
 		if err != nil {
 			return nil, ContestError{&e.Contests[i], err}
 		}
+		r.Crowds = whole.Crowds
 		d.Requests, titles[organising.AsSeen(r.Spec.Title)] = append(d.Requests, r), true
 	}
 	d.LeftOut = leftOut(d.Requests, whole, columns)

@@ -32,6 +32,8 @@ type Question struct {
 	Optional bool     `yaml:"optional,omitempty" json:"optional,omitempty"`
 	Variance bool     `yaml:"variance,omitempty" json:"variance,omitempty"`
 	Ties     bool     `yaml:"ties,omitempty" json:"ties,omitempty"`
+	// OnlyIf makes it optional too.
+	OnlyIf []organising.OnlyIf `yaml:"only-if,omitempty" json:"only_if,omitempty"`
 
 	Points     []uint32          `yaml:"points,omitempty,flow" json:"points,omitempty"`
 	MaxCost    uint64            `yaml:"max-cost,omitempty" json:"max_cost,omitempty"`
@@ -51,7 +53,9 @@ func Questions(written []Question) ([]*api.Question, error) {
 	questions := make([]*api.Question, len(written))
 	for i, q := range written {
 		var err error
-		questions[i], err = q.question()
+		if questions[i], err = q.question(); err == nil {
+			_, err = organising.Conditions(questions, i, q.OnlyIf)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("question %d %w", i+1, err)
 		}
@@ -85,7 +89,7 @@ func (p Question) question() (*api.Question, error) {
 	}
 	q := &api.Question{
 		Text: unfolded(p.Text), Description: strings.TrimSpace(p.Description), Kind: api.Question_Kind(kind), Labels: p.Labels,
-		Optional: p.Optional, Variance: p.Variance, Ties: p.Ties, Points: p.Points, MaxCost: p.MaxCost, Seats: p.Seats, Funds: p.Funds,
+		Optional: p.Optional || len(p.OnlyIf) > 0, Variance: p.Variance, Ties: p.Ties, Points: p.Points, MaxCost: p.MaxCost, Seats: p.Seats, Funds: p.Funds,
 	}
 	return q, cmp.Or(p.addOptions(q), p.addRange(q), p.addRule(q), p.addBase(q), checkChoice(q))
 }

@@ -62,8 +62,9 @@ func Copy(spec *api.JobSpec, details *api.Details, closes string) Poll {
 
 // Written undoes [Questions]. The details are the spec's, or nil.
 func Written(spec *api.JobSpec, details *api.Details) (questions []Question) {
-	for _, q := range spec.GetQuestions() {
+	for i, q := range spec.GetQuestions() {
 		questions = append(questions, written(q))
+		questions[i].OnlyIf = organising.OnlyIfs(spec.Questions, i, details.GetConditions())
 	}
 	for _, detail := range details.GetOptions() {
 		option := &questions[detail.Question].Options[detail.Option]

@@ -17,10 +17,10 @@ type Term struct {
 
 // Terms puts into words all that decides who wins, for the organiser to read before paying. It goes by the request itself, and
 // not by what was written. It leaves out the times, which are shown in the reader's zone.
-func Terms(spec *api.JobSpec, voters organising.Size) []Term {
+func Terms(spec *api.JobSpec, details *api.Details, voters organising.Size) []Term {
 	decimals := count.Decimals(spec.GetWeightDecimals())
 	terms := []Term{{"Title", spec.GetTitle()}}
-	for i, q := range Written(spec, nil) {
+	for i, q := range Written(spec, details) {
 		terms = append(append(terms, Term{fmt.Sprint("Question ", i+1), q.Text}), q.terms()...)
 		if asked := spec.Questions[i]; asked.GetBase() != nil {
 			terms[len(terms)-1].Text = baseTerm(asked, q.Majority, decimals)
@@ -47,6 +47,9 @@ func (p Question) terms() (terms []Term) {
 		if applies {
 			terms = append(terms, Term{name, fmt.Sprint(text...)})
 		}
+	}
+	for _, skip := range p.OnlyIf {
+		add(true, "Asked only if", skip)
 	}
 	var options []string
 	for i, option := range p.Options {

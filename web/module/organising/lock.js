@@ -57,7 +57,9 @@ class Radix {
    * @param {number} noise its bound
    */
   constructor(t, noise) {
-    [this.unit, this.base, this.count] = [2 * noise + 1, 2 * t + 1, 0];
+    this.unit = 2 * noise + 1;
+    this.base = 2 * t + 1;
+    this.count = 0;
     for (let span = this.unit * this.base; span < q; span *= this.base) this.count++;
   }
 

@@ -28,6 +28,9 @@ export async function launchTab({ home, poll, path }) {
   return h("div.columns",
     h("div.stack",
       warnings?.map((warning) => notice("warn", "Check this before you launch", warning)),
+      review.withheld && card("Groups that may get no result of their own", null,
+        h("div", { id: "withheld" }, facts(...review.withheld.map(({ name, text }) => [name, quoted(text)]))),
+        h("p.muted.small", "A group is withheld if comparing results would single out a few voters. To lose fewer, merge small groups, or use fewer columns. Later columns lose more.")),
       card("Ready to launch", null,
         facts(
           ...review.terms.map(({ name, text }) => [name, quoted(text)]),

@@ -10,6 +10,7 @@ import { optionFields } from "./options.js";
 import { pictureField } from "./pictures.js";
 import { saveSoon } from "./saving.js";
 import { sideFields } from "./sides.js";
+import { keepingSkips, skipFields, skippable } from "./skips.js";
 import { movingFields, openingFields } from "./times.js";
 
 const seats = (edit, hint, placeholder) => edit.number("seats", "Seats to fill", hint, placeholder);
@@ -21,7 +22,7 @@ const ties = (edit) => edit.tick("ties", "Allow ties, and options left unranked"
 const setAside = Symbol("earlier kinds");
 
 /** The settings that mean the same in several kinds, and those kinds. */
-const sharedBy = { seats: ["pick", "stv", "ranking", "borda"], funds: ["pick", "budget", "borda"], ties: ["ranking", "borda"], optional: ["pick", "scale", "number"] };
+const sharedBy = { seats: ["pick", "stv", "ranking", "borda"], funds: ["pick", "budget", "borda"], ties: ["ranking", "borda"], optional: skippable, only_if: skippable };
 
 // Each kind has a name, what a question of it begins with, and its fields, given the makers of those for options and for a motion's sides.
 const kinds = {
@@ -101,11 +102,11 @@ function questionCard(questions, i, changed, redraw, prefix, textHint) {
   });
   const name = `question ${i + 1}`;
   const moveUp = () => {
-    questions.splice(i - 1, 2, question, questions[i - 1]);
+    keepingSkips(questions, () => questions.splice(i - 1, 2, question, questions[i - 1]));
     redraw(`${prefix}q${i - 1}-text`);
   };
   const remove = () => {
-    questions.splice(i, 1);
+    keepingSkips(questions, () => questions.splice(i, 1));
     redraw(`${prefix}add-question`);
   };
   return card(`Question ${i + 1}`,
@@ -115,6 +116,7 @@ function questionCard(questions, i, changed, redraw, prefix, textHint) {
       edit.choice("kind", "How it is answered", Object.entries(kinds).map(([kind, [label]]) => [kind, label])),
       edit.text("description", "Explanation (optional)")),
     kinds[question.kind][2](edit, () => optionFields(question, id, changed), () => sideFields(question, id, changed)),
+    skipFields(questions, i, id, changed),
   );
 }
 

@@ -27,6 +27,8 @@ type Request struct {
 	Spec    *api.JobSpec
 	Details *api.Details
 	Voters  organising.Size
+	// Crowds are the whole roll's, for a forecast of its groups. They may be nil.
+	Crowds organising.Crowds
 }
 
 // bind gives every request the election's message.
