@@ -10,7 +10,7 @@ import (
 const moduleVoters = `const { default: assert } = await import("node:assert/strict");
 	const { connect } = await import("../module/quorumglass.js");
 	const network = await connect({ gateways: [given], networkId: "%x" });
-	const cast = async (id, pass, ...answers) => network.cast(await (await network.open(id)).makeBallot(pass, answers));
+	const cast = async (id, pass, ...answers) => network.cast((await (await network.open(id)).makeBallot(pass, answers)).seal());
 	const shared = { closesMs: Date.now() + 3600_000, earliestCloseMs: Date.now(), committee: 3, minBallots: 1, locked: true };
 `
 
@@ -21,7 +21,7 @@ func TestTheModuleRunsAnElection(t *testing.T) {
 		const voters = Array.from({ length: 8 }, (_, i) => ({ group: i % 2 ? "South" : "North" }));
 		const roll = await organiser.roll(await organiser.createRoll({ voters, breakdowns: [{ name: "region", groups: ["North", "South"] }] }));
 		const written = { ...shared, title: "Elections", voters, language: "en", translations: { fr: { Elections: "Élections" } }, contests: [
-			{ title: "President", byGroup: true, groupMinimum: 1, questions: [{ options: ["Ada", "Bram"], seats: 1 }] },
+			{ title: "President", byGroup: true, groupMinimum: 2, questions: [{ options: ["Ada", "Bram"], seats: 1 }] },
 			{ title: "North", for: { region: "North" }, questions: [{ kind: "stv", options: ["Chen", "Dara", "Eve"] }] },
 			{ title: "South", for: { region: ["South"] }, quorum: "50%", questions: [{ options: ["Finn", "Gus"], seats: 1 }] },
 		] };
@@ -54,7 +54,7 @@ func TestTheModuleRunsAnElection(t *testing.T) {
 
 		const election = await organiser.election(polls[2]);
 		assert.deepEqual(election.polls, polls);
-		await assert.rejects(election.close(), /"South": it has 0 of the 1/);
+		await assert.rejects(election.close(), /"South".*it has 0 of the 1/);
 		await assert.rejects(election.cancel(), /has ballots/);
 		await assert.rejects(election.release(), { reason: "TooEarly" });
 		await assert.rejects(election.extend(shared.closesMs + 864e5), /nothing was changed/);
