@@ -213,6 +213,7 @@ before this repository and is not in it.
 | [one-core-for-rolls](one-core-for-rolls.md) | one planner for both kinds of roll, one owner of the SQL, and one way to pay |
 | [standing-rolls](standing-rolls.md) | a roll in the organiser's store, stale copies, and ten million members |
 | [election-of-contests](election-of-contests.md) | launching many polls once, finding them again, one ballot for a member, and moves between constituencies |
+| [elections-in-the-console](elections-in-the-console.md) | an election as one row, paying once after a restore, the certificate, forecasts of withheld groups, and a lock in JavaScript |
 | [trial-of-an-election](trial-of-an-election.md) | an election run from the guide by a stranger, by command and on the page, under faults |
 | [a-meetings-pages](a-meetings-pages.md) | how 500 open pages learn of a motion, and which poll a link means |
 | [one-ballot-of-contests](one-ballot-of-contests.md) | how a link finds its contests, why each keeps its own booth, and what three cost beside one |
