@@ -89,7 +89,7 @@ func (d *Desk) Dossier(ctx context.Context, id string) (*Dossier, error) {
 	}
 	var jobs []*api.Job
 	for _, row := range rows {
-		if row == nil || row.Stage() != Complete {
+		if !hasArchive(row) {
 			continue
 		}
 		if row.Archive.Audit == "" || archiveAwaitsRelease(row) {

@@ -9,11 +9,15 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
+	"github.com/quorumglass/quorumglass/internal/net/client/election"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
@@ -188,6 +192,51 @@ func TestAnElectionIsMailedAndSteeredAsOne(t *testing.T) {
 	o.must(o.Delete(o.id))
 	if left, err := o.PollsOn(front); err != nil || len(left) != 1 {
 		t.Errorf("the roll is left with %d rows: %v", len(left), err)
+	}
+}
+
+func TestAContestWithNoKeyIsLaunchedAgainAndOneThatFailsIsArchived(t *testing.T) {
+	t.Parallel()
+	o, network := newLoneOffice(t)
+	o.config.RenderElection = func(e *election.Election, _ []*observing.Result, failure error) (map[string][]byte, error) {
+		return map[string][]byte{"txt": fmt.Append(nil, e.Polls(), failure)}, nil
+	}
+	o.draftElection()
+	written := twoRegions()
+	written.KeyWindow = 10 * time.Second
+	o.must(o.SaveDraft(o.id, written))
+	signal := func(signal syscall.Signal) {
+		for _, operator := range network.Operators {
+			operator.Signal(signal)
+		}
+	}
+	o.must(o.Launch(o.Context(), o.id, funds))
+	signal(syscall.SIGSTOP)
+	o.run()
+	o.await(func(s Status) bool { return s.Stage == Failed })
+	signal(syscall.SIGCONT)
+	var contests []ContestStatus
+	isMissing := func(c ContestStatus) bool { return c.Missing }
+	o.await(func(s Status) bool { // a try may fail too, while the operators are coming back
+		var err error
+		contests, err = o.Contests(o.id)
+		if o.must(err); s.Stage != Launching && s.Stage != Opening && slices.ContainsFunc(contests, isMissing) {
+			o.must(o.FinishLaunch(o.id))
+		}
+		return !slices.ContainsFunc(contests, func(c ContestStatus) bool { return c.Stage != Voting }) && s.Stage == Voting
+	})
+
+	o.must(o.voteIn(contests[0].Number, o.link(0)))
+	o.must(o.voteIn(contests[1].Number, o.link(0)))
+	o.must(o.Cancel(o.Context(), contests[2].ID))
+	o.await(func(Status) bool { return o.CloseNow(o.Context(), o.id) == nil })
+	o.await(func(s Status) bool { return s.HasResult && s.Archive.Audit == audit.OK })
+	report, err := o.Result(o.id, "txt")
+	o.must(err)
+	of, err := o.Dossier(o.Context(), o.id)
+	o.must(err)
+	if !strings.Contains(string(report), `"Seat for South"`) || of.Seal.Members != 9 || of.Contests[2].Archive.Audit != audit.OK {
+		t.Errorf("the report is %s, and the dossier %+v", report, of)
 	}
 }
 

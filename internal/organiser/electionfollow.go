@@ -159,6 +159,8 @@ func (d *Desk) storedElection(id string) (e *election.Election, rows []*Poll, er
 type ContestStatus struct {
 	Status
 	For string `json:"for,omitempty"`
+	// HasArchive says that it has one, or will soon.
+	HasArchive bool `json:"has_archive,omitempty"`
 	// Missing says that [Desk.FinishLaunch] would pay for it.
 	Missing bool `json:"missing,omitempty"`
 }
@@ -180,7 +182,7 @@ func (d *Desk) Contests(id string) ([]ContestStatus, error) {
 
 // contestStatus counts its voters as the log does, and so as its result will. The row may be nil.
 func contestStatus(contest election.Contest, row *Poll) ContestStatus {
-	s := ContestStatus{Status: Status{Title: contest.Title}, Missing: contest.IsMissing()}
+	s := ContestStatus{Status: Status{Title: contest.Title}, Missing: contest.IsMissing(), HasArchive: hasArchive(row)}
 	if row != nil {
 		s.Status, s.For = summaryOf(row), plan.DescribeElectorate(row.Job.Spec())
 		s.Voters, s.Plan, s.Wording = int(row.Job.Voters()), plan.Poll{}, Wording{} // which the page would be sent for each, every few seconds

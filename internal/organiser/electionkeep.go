@@ -94,17 +94,17 @@ func (d *Desk) saveElectionResult(ctx context.Context, p *Poll, e *election.Elec
 	})
 }
 
-// judgeElection returns the worst of the verdicts on the contests that have a result. It has none while one is to come.
+// judgeElection returns the worst of the verdicts on the contests' archives. It has none while one is to come.
 func (d *Desk) judgeElection(e *election.Election, rows []*Poll) (whole Archive, _ error) {
 	worstLast := []audit.Verdict{audit.OK, audit.Unavailable, "", audit.Faulty}
 	whole.Audit = audit.OK
 	counted := map[uint64][]uint32{}
 	for i, row := range rows {
-		if row == nil || row.Stage() != Complete {
+		if !hasArchive(row) {
 			continue
 		}
 		own := row.Archive
-		if own.Audit == audit.OK && row.LacksTurnout() {
+		if own.Audit == audit.OK && row.Stage() == Complete && row.LacksTurnout() {
 			own.Audit, own.Finding = audit.Unavailable, "Who voted in it has not been read yet."
 		}
 		if slices.Index(worstLast, own.Audit) > slices.Index(worstLast, whole.Audit) {
@@ -124,7 +124,7 @@ func (d *Desk) judgeElection(e *election.Election, rows []*Poll) (whole Archive,
 // ElectionArchives returns a function that writes every contest's archive into one zip file, under the names that "election export" gives them.
 func (d *Desk) ElectionArchives(id string) (write func(io.Writer) error, _ error) {
 	_, rows, err := d.storedElection(id)
-	rows = slices.DeleteFunc(rows, func(row *Poll) bool { return row == nil || row.Stage() != Complete })
+	rows = slices.DeleteFunc(rows, func(row *Poll) bool { return !hasArchive(row) })
 	for _, row := range rows {
 		if row.Archive.Path == "" || archiveAwaitsRelease(row) {
 			return nil, problemf("The archive of “%s” has not been saved yet. Try again in a moment.", row.Job.Spec().GetTitle())

@@ -24,7 +24,7 @@ import (
 // keep saves a complete poll's result, then its archive, and then audits that.
 func (d *Desk) keep(ctx context.Context, p *Poll) {
 	c, key, err := d.account()
-	if err != nil || d.config.Render == nil || p.Stage() != Complete {
+	if err != nil || d.config.Render == nil || !hasArchive(p) {
 		return
 	}
 	d.findArchive(p)
@@ -47,7 +47,7 @@ func (d *Desk) keep(ctx context.Context, p *Poll) {
 		auditArchive(ctx, c.Genesis(), key, &archive)
 	case archive.TriedMs > archive.UntilMs && !archive.LacksRelease(): // a release is kept for good
 		return
-	case !p.HasResult:
+	case !p.HasResult && p.Stage() == Complete:
 		err = d.saveResult(ctx, c, key, p)
 		if isFinal(err) {
 			archive.TriedMs = now
@@ -67,6 +67,11 @@ func (d *Desk) keep(ctx context.Context, p *Poll) {
 	if ctx.Err() == nil {
 		d.noteArchive(p, archive)
 	}
+}
+
+// hasArchive is also true of a contest that has failed, since an audit of its election must see why it has no result.
+func hasArchive(p *Poll) bool {
+	return p != nil && (p.Stage() == Complete || (p.PartOf != "" && p.Stage() == Failed && !p.IsLost()))
 }
 
 // noteArchive leaves a record that has got another file meanwhile, as by a restore.

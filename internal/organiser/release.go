@@ -44,7 +44,7 @@ func (d *Desk) noteRelease(id string) error { return d.db.Set(id, func(p *Poll) 
 // lookForRelease finds one whose reply was lost, or that another copy of the desk made. It looks ever more seldom.
 func (d *Desk) lookForRelease(ctx context.Context, c *client.Client, p *Poll) {
 	age := time.Since(time.UnixMilli(p.Job.GetFinal().GetTimeMs()))
-	if !p.IsLocked() || d.releaseSought.within(p.ID, min(age/10, deferral)) {
+	if !p.IsLocked() || p.Stage() != Complete || d.releaseSought.within(p.ID, min(age/10, deferral)) {
 		return
 	}
 	d.releaseSought.note(p.ID)

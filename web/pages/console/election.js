@@ -13,7 +13,7 @@ import { may, me } from "./rights.js";
 import { fundingCard } from "./settings.js";
 import { launch } from "./standing.js";
 
-/** @typedef {import("./times.js").Status & {for?: string, missing?: boolean, resaving?: boolean}} Contest */
+/** @typedef {import("./times.js").Status & {for?: string, missing?: boolean, has_archive?: boolean, resaving?: boolean}} Contest */
 /** @typedef {{home: any, poll: any, path: string, latest: () => Promise<any>}} Context */
 
 /** The members are imported into the draft of the election's roll. @param {Context} context */
@@ -114,7 +114,7 @@ export function electionResultTab({ poll: { id }, path, latest }) {
     const [poll, contests, lines] = await Promise.all([latest(), get(`${path}/contests`, undefined), get(`${path}/outcomes`, undefined)]);
     /** @type {(Contest & {line: {outcome?: string[], warning?: string}})[]} */
     const rows = contests.map((/** @type {Contest} */ contest, /** @type {number} */ i) => ({ ...contest, line: lines[i] }));
-    const complete = rows.filter(({ stage }) => stage === "complete");
+    const complete = rows.filter(({ has_archive }) => has_archive);
     const audited = complete.filter(({ archive, resaving }) => archive.audit && !resaving).length;
     const verdict = audited === complete.length ? poll.archive.audit : undefined;
     /** @param {(typeof rows)[number]} row */
