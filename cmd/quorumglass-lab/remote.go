@@ -127,7 +127,7 @@ audit its share of the polls. Part 0 also requests them, and questions the repli
 	}
 	cmd.Flags().StringVar(&partText, "part", "0/1", "this machine's part `I/N` of the voters, with I from 0 to N-1")
 	s.addAdmin(cmd)
-	cmd.Flags().IntVar(&s.Audits, "audits", 0, "audit only so many `polls` in all, drawn at random; give every part the same")
+	s.addAudits(cmd)
 	return asPart(cmd, &s, func(args []string, start time.Time, options lab.Options) error {
 		var part, parts int
 		if _, err := fmt.Sscanf(partText, "%d/%d", &part, &parts); err != nil {

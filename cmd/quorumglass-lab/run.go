@@ -41,6 +41,7 @@ NAME.history.jsonl, which "check" can judge again.`,
 		},
 	}
 	r.addFlags(cmd)
+	r.addAudits(cmd)
 	return cmd
 }
 

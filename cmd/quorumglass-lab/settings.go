@@ -53,6 +53,10 @@ func (s *settings) addNodes(cmd *cobra.Command) {
 	}
 }
 
+func (s *settings) addAudits(cmd *cobra.Command) {
+	cmd.Flags().IntVar(&s.Audits, "audits", 0, "audit only so many `polls` in all, drawn at random; on many machines, give every part the same")
+}
+
 func (s *settings) addAdmin(cmd *cobra.Command) {
 	// Shows where a run's time goes. Off, because it needs fixed ports. Turn it on to take a profile. Not
 	// measured, and no journal entry.

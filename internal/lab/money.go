@@ -44,10 +44,13 @@ func (s *session) feeOf(poll *plan.Poll) uint64 {
 	return price.LeastFee(s.network.Genesis.Settings, terms, -price.DayMs) + 1000 + uint64(poll.Index)
 }
 
+// transfersAtOnce is for 20,000 requesters, each of whose transfers takes a second from afar.
+const transfersAtOnce = 1024
+
 // fund gives each requester enough to be charged many times over, and notes all balances.
 func (p *player) fund(ctx context.Context) (err error) {
 	group, transfers := errgroup.WithContext(ctx)
-	group.SetLimit(smallCallsAtOnce)
+	group.SetLimit(transfersAtOnce)
 	for _, poll := range p.plan.Polls {
 		amount := devnet.TreasuryFunds / 2 / uint64(len(p.plan.Polls))
 		group.Go(func() error {
@@ -86,7 +89,7 @@ func (p *player) balances(ctx context.Context) (*history.Balances, error) {
 
 func (p *player) readAccounts(ctx context.Context, keys []string, into *history.Balances) (failure error) {
 	var mu sync.Mutex
-	forEach(keys, smallCallsAtOnce, func(key string) {
+	forEach(keys, transfersAtOnce, func(key string) {
 		balance, err := p.client.Balance(ctx, []byte(key))
 		mu.Lock()
 		defer mu.Unlock()

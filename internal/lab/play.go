@@ -29,9 +29,11 @@ func (s *session) play(ctx context.Context, p *player) error {
 	defer background.Wait()
 	defer cancel()
 	// A watch of every poll from each of a hundred machines would be much of the replicas' load.
-	tracks := p != nil || s.plan.StrikesFollowPolls()
-	if tracks {
-		background.Go(func() { s.track(ctx, p != nil && p.leads()) })
+	voted := make(chan struct{})
+	if p != nil && !p.leads() {
+		background.Go(func() { s.trackAroundCloses(ctx, voted) })
+	} else if p != nil || s.plan.StrikesFollowPolls() {
+		background.Go(func() { s.track(ctx, p != nil) })
 	}
 
 	// The workload is played until it is over or overdue, and then the faults end.
@@ -45,14 +47,17 @@ func (s *session) play(ctx context.Context, p *player) error {
 		if p != nil {
 			p.play(playing)
 		}
-		if p == nil {
+		if p == nil || !p.leads() {
 			s.awaitAllFinal(measured)
 		}
 		if p == nil || p.parts > 1 {
 			s.log.Sleep(measured, s.log.Now()+settle+settlePerPoll*float64(len(s.plan.Polls)))
 		}
+		if close(voted); p != nil && !p.leads() {
+			s.awaitStage(playing, api.Stage_STAGE_COMPLETE)
+		}
 	})
-	if tracks {
+	if p != nil && p.leads() {
 		background.Go(func() { s.showProgress(measured) })
 	}
 
@@ -81,6 +86,27 @@ func (s *session) track(ctx context.Context, record bool) {
 	})
 	if ctx.Err() == nil {
 		s.log.Troublef("the watch of the polls ended: %v", err)
+	}
+}
+
+// trackAroundCloses is for a player who needs only the keys, and the final records once the measuring is over.
+func (s *session) trackAroundCloses(ctx context.Context, over <-chan struct{}) {
+	untilKeyed, keyed := context.WithCancel(ctx)
+	go func() {
+		defer keyed()
+		s.awaitStage(untilKeyed, api.Stage_STAGE_VOTING)
+	}()
+	s.track(untilKeyed, false)
+	select {
+	case <-over:
+		s.track(ctx, false)
+	case <-ctx.Done():
+	}
+}
+
+func (s *session) awaitStage(ctx context.Context, stage api.Stage) {
+	for _, poll := range s.plan.Polls {
+		s.tracker.Await(ctx, poll.Index, stage)
 	}
 }
 

@@ -114,6 +114,7 @@ func (p *player) play(ctx context.Context) {
 			} else if p.request(ctx, poll) {
 				people.Go(func() { p.move(ctx, poll) })
 				p.observe(ctx, observer, poll)
+				p.tracker.Await(ctx, poll.Index, api.Stage_STAGE_COMPLETE) // so that the watch's last sighting is recorded
 				if p.listsEarly() && p.tracker.Job(poll.Index) != nil {
 					p.listBallots(ctx, poll)
 				}
@@ -229,7 +230,6 @@ func (p *player) move(ctx context.Context, poll *plan.Poll) {
 // observe waits for a poll's end. If it falls to this player, it verifies it as an outsider would.
 func (p *player) observe(ctx context.Context, observer *observing.Observer, poll *plan.Poll) {
 	job, err := p.tracker.Await(ctx, poll.Index, api.Stage_STAGE_DRAWING)
-	defer p.tracker.Await(ctx, poll.Index, api.Stage_STAGE_COMPLETE) // so that the watch's last sighting is recorded
 	if err != nil || !p.observes(job.GetId()) {
 		return
 	}

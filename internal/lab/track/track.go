@@ -19,16 +19,23 @@ const (
 	stuckAfter = 15 * time.Second
 	// hushBefore is how long before a close the machine should be left alone.
 	hushBefore = 500 * time.Millisecond
+	// busyLife spares the making of each ballot a pass over thousands of polls.
+	busyLife = 50 * time.Millisecond
 )
 
 // Tracker is safe for concurrent use.
 type Tracker struct {
 	ledger *Ledger
 	index  map[string]int
+	// request remembers how far Run has come.
+	request *api.WatchJobsRequest
 
 	mu    sync.Mutex
 	polls []poll
 	open  map[int]*poll
+	// busy is what was found when last looked.
+	busy   bool
+	looked time.Time
 }
 
 type poll struct {
@@ -40,6 +47,7 @@ type poll struct {
 // New returns a tracker of one poll for each of the requesters' public keys.
 func New(ledger *Ledger, requesters [][]byte) *Tracker {
 	t := &Tracker{ledger: ledger, index: map[string]int{}, polls: make([]poll, len(requesters)), open: map[int]*poll{}}
+	t.request = &api.WatchJobsRequest{KeepaliveMs: uint32(keepalive.Milliseconds())}
 	for i, requester := range requesters {
 		t.index[string(requester)] = i
 		t.polls[i].changed = make(chan struct{})
@@ -48,10 +56,9 @@ func New(ledger *Ledger, requesters [][]byte) *Tracker {
 }
 
 // Run follows the polls until ctx ends, and shows every record of them to seen.
-// It must begin before the first request.
+// It must first begin before the first request. If it is called again, it goes on from where it was.
 func (t *Tracker) Run(ctx context.Context, seen func(poll int, job *api.Job)) error {
-	request := &api.WatchJobsRequest{KeepaliveMs: uint32(keepalive.Milliseconds())}
-	return t.ledger.Watch(ctx, request, func(response *api.WatchJobsResponse) error {
+	return t.ledger.Watch(ctx, t.request, func(response *api.WatchJobsResponse) error {
 		for _, update := range response.GetUpdates() {
 			job := update.GetJob()
 			if index, ours := t.index[string(job.GetRequested().GetRequester())]; ours {
@@ -127,6 +134,13 @@ func (t *Tracker) AwaitShare(ctx context.Context, id uint64) (*api.Job, error) {
 func (t *Tracker) Busy() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if time.Since(t.looked) >= busyLife {
+		t.looked, t.busy = time.Now(), t.isBusy()
+	}
+	return t.busy
+}
+
+func (t *Tracker) isBusy() bool {
 	for _, p := range t.open {
 		if p.job.GetStage() == api.Stage_STAGE_VOTING {
 			if time.Until(time.UnixMilli(p.job.ClosesMs())) < hushBefore {
