@@ -1,6 +1,7 @@
 package merklelog
 
 import (
+	"math/bits"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -12,17 +13,32 @@ import (
 // proof. It is safe for concurrent use, and the zero value is ready.
 type Memo struct {
 	mu    sync.Mutex
-	slots [1 << 16]struct {
-		after int64 // the hash's index plus one, so that zero is an empty slot
-		hash  tlog.Hash
-	}
+	slots []slot
 }
+
+type slot struct {
+	after int64 // the hash's index plus one, so that zero is an empty slot
+	hash  tlog.Hash
+}
+
+// A log stores two hashes for each leaf. The most slots take 20 MB, and hold those of 20,000 polls that close together.
+const leastSlots, mostSlots = 1 << 12, 1 << 19
 
 // At is like the function [At].
 func (m *Memo) At(db pebble.Reader, size uint64) *Tree {
+	m.makeRoom(2 * size)
 	tree := At(db, size)
 	tree.hashes.memo = m
 	return tree
+}
+
+// makeRoom starts afresh whenever the log has doubled.
+func (m *Memo) makeRoom(hashes uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if want := min(max(1<<bits.Len64(hashes), leastSlots), mostSlots); want > len(m.slots) {
+		m.slots = make([]slot, want)
+	}
 }
 
 // get and put do nothing on a nil Memo.

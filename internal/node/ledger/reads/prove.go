@@ -15,8 +15,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/cache"
 )
 
-// jobProofBudget holds the proofs of 3,000 jobs that close together, at several kilobytes each.
-const jobProofBudget = 32 << 20
+// jobProofBudget holds the proofs of 20,000 jobs that close together, at several kilobytes each.
+const jobProofBudget = 128 << 20
 
 // ErrNotCosigned means that a checkpoint did not come in time.
 var ErrNotCosigned = api.Refuse(api.Reason_REASON_UNAVAILABLE, "too few replicas have signed the log")
