@@ -7,3 +7,75 @@ It passes if nobody who was owed a receipt is lost, and every poll with a thresh
 
 1. **Does `federation` pass on at most 512 cores, and which machines set its time?** One machine cannot say. Its keys alone take about 40 cores for seven minutes, its boxes keep 400 GB,
    and the question is whether four replicas, which do not divide their work, keep up with eight shards that do.
+
+## The machines
+
+Each run is one run, on AMD EPYC virtual machines 80 ms apart, whose traffic goes through tunnels that use their own cores. Packets were up to 60 KB, which flatters TCP.
+The first had 480 cores: four replicas of eight, 32 boxes of four, eight gateways of eight, 24 machines of eight for the 2,000 operators, and eight of eight for the voters and observers.
+
+The network was founded with the documented `--capacity=40000 --doubling-polls=625`, and the default prices, least committee, least window and least stake. Only the stake's delay was relaxed, and nobody leaves.
+Boxes had `--reserve-gib 1`, since a machine had 24 GB of disk. Gateways had their default `rate`. TCP had no slow start after idling.
+
+A rehearsal with 200 polls on six cores, with the same faults and round trip, passed. It led to two changes in the lab. Each voters' machine now observes its own eighth of the polls,
+and the nodes' machines no longer watch every poll, which would have been much of the replicas' load.
+
+## The first run collapsed
+
+It ran at 2c8f55a5, for 145 core-hours. **All 20,000 polls had their keys on time, and only 698 had a result a minute after the close.** The replicas had then lost their quorum.
+Another minute later they still had none, and each had 7 to 10 GB. We stopped there.
+
+Two mistakes were ours. The first start allowed 140 s for funding 20,000 requesters, which took 155. And we gave the machines back before we had seen that the requester's history had not been copied.
+That one has the polls' records, so **the checker has not seen this run,** and the phases below are from the requester's progress lines and a replica's counters.
+
+| | |
+|---|---|
+| From the first close to the last tally | never. The limit is 1.7 s: closes spread over 1 s, and 8.5 round trips. The 130,000 shares' cryptography, at 1.25 ms each, is 0.3 s of 480 cores |
+| Keys | 48 a second, as requested, with 65 to 96 in the making. So a key took under 2 s on average |
+| Receipts before the first fault | 0.73 s at the median, and 1.46 s for the slowest 1% |
+| Receipts from 4 s before the close | 0.83 s, and 34 s |
+| Seals | about half were applied 2 s after the close, and all after about 12 s |
+| Totals | 3% after 10 s, and 15% after 60 s |
+| Checked tallies | the first after 21 s, and 3% after 64 s |
+
+| Share of their cores | Computing | Sending | On disk | Waiting | Taken by the host |
+|---|--:|--:|--:|--:|--:|
+| Until 90% of the keys: replicas | 17 | 13 | 1 | 57 | 12 |
+| Boxes | 9 | 12 | 0 | 71 | 7 |
+| Operators | 6 | 5 | 0 | 85 | 4 |
+| Gateways | 5 | 5 | 0 | 86 | 4 |
+| The minute after the close: replicas, one of them dead for 20 s | 50 | 20 | 0 | 26 | 4 |
+| Boxes | 5 | 5 | 0 | 86 | 3 |
+| Operators | 7 | 5 | 0 | 82 | 6 |
+| Gateways | 9 | 8 | 0 | 77 | 5 |
+
+*Computing* is our processes outside the kernel. *Sending* is the rest of the busy time, so it has the tunnels, and the kernel's work on files. Before the close, requests were waiting for their own times. After it, everybody waited for the replicas.
+
+**One thread began it.** Two seconds after the close a replica had 2,400 entries that it had yet to apply, and it applied 400 in the next five. Three quarters of that thread's time went on asking,
+of every closed poll, whether it could be sealed. That is 2 µs a poll, and it was asked at every tick and at every gateway's beat. Beats with news come by hundreds a second in a rush.
+
+The rest followed from that.
+
+- A replica that is far behind ends its watches. Each operator then began again, and was sent every one of its polls with a new proof. The cache held the proofs of 3,000 polls, so that took 9 to 24% of the replicas' time.
+- Each box offered its totals one call at a time, 2,500 at once, and again when they were late. Members whose shares were late sent them through the replicas too. A replica sent up to 350 MB a second.
+- A crowded replica ranks members' calls by a list of the closed polls, which it made again every 100 ms under one lock. With 20,000 polls that took longer than it lasted. So 195,000 calls came to wait for that lock, outside any allowance.
+  Go's collector then spent 72% of the time in `adjustsudogs`, which seems to walk all the waiters of a lock for each of them. That is why it never recovered.
+
+| Change | Its own gain |
+|---|---|
+| From edition 5, a look at the closed polls that leaves 100 or more waiting is followed by a pause of 1 ms for each 50 | By arithmetic, the looks take at most a tenth of the thread, at any size. A seal may come 0.4 s later if all 20,000 wait |
+| The rules' agenda is a tree, where it was a sorted list | Moving the list took 0.3 s of the applying thread in the first second of the close |
+| Only one call makes the list for ranking, and the others use the old one | No call waits for it |
+| A replica keeps the hashes and proofs of 20,000 polls | Not measured by itself |
+
+| Rejected, by reasoning | Why |
+|---|---|
+| Remember why each poll is held, and look again only when that changes | What holds a seal depends on other gateways' beats, on outages and on the settings. A replica that forgot one case would fork from one that had just restarted |
+| A quick test that a poll is surely held, before the full one | It repeats the rule. With default windows a dead gateway holds all 20,000 for 27 s, and even 30 ns each would be a third of the thread |
+| Look only at ticks | There are 100 a second in a rush |
+
+**Wrong guess:** that the replicas' work for each poll would be the limit. It was their work for each entry, which grew with the polls. `federation-tenth` and `noon` were too small to show it.
+
+## The second question
+
+2. **With those changes, and totals sent in batches, does `federation` pass?** On one machine the boxes and operators are as short of processors as the replicas, so they never send as fast as they did here.
+   Boxes, operators and gateways were mostly idle, so this cluster is smaller.
