@@ -91,8 +91,9 @@ func (d *Desk) wholeRoll(front string, content []byte, consent rollchange.Consen
 		if sheets[i], err = roll.Parse(file); err != nil {
 			return request, err
 		}
-		sheets[i].DropTitles()
 	}
+	sheets[0].DropTitles()
+	sheets[1].DropTitles(sheets[0].Columns(p.Reading.Layout).Member)
 	if p.Reading, err = readingLike(p.Reading, sheets[0], sheets[1]); err != nil {
 		return request, err
 	}

@@ -140,11 +140,11 @@ func (r *rollSource) readSheet(sheet *roll.Sheet) (rollView, error) {
 		return rollView{}, command.Usagef("weights can have at most %d decimals", records.MaxWeightDecimals)
 	}
 	if !r.NoHeader {
-		sheet.DropTitles()
+		sheet.DropTitles(r.MemberColumn, r.first.Member)
 	}
 	layout, err := r.layout(sheet)
 	if err != nil {
-		return rollView{}, r.refusal(err, " (--email-column, --name-column, --weight-column, --group-column, --no-header)")
+		return rollView{}, r.refusal(err, " (--member-column, --email-column, --name-column, --weight-column, --group-column, --no-header)")
 	}
 	if err := sheet.SpreadGroups(layout.Groups()...); err != nil {
 		return rollView{}, r.refusal(err, "")

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"golang.org/x/text/language"
+	"golang.org/x/text/width"
 )
 
 // A Profile is what is kept of a voter only for mail, letters and exports. It can change without a new link.
@@ -114,7 +115,7 @@ func (r *reading) language(row Row) string {
 	}
 	tag, isName := languageNames[fold(cell)]
 	if !isName {
-		parsed, err := language.Parse(cell)
+		parsed, err := language.Parse(width.Fold.String(cell))
 		if err != nil {
 			r.problems.add(row.Number, "write its code, such as en, fr or pt-BR, or leave the cell empty", "%q is not the code of a language", cell)
 			return ""

@@ -136,8 +136,8 @@ func (s *Sheet) Take(numbers []int) (taken []Row) {
 	return taken
 }
 
-// DropTitles passes over up to three rows of one cell that stand above a row of headings.
-func (s *Sheet) DropTitles() {
+// DropTitles passes over up to three rows of one cell that stand above a row of headings. Chosen are any that the organiser has named.
+func (s *Sheet) DropTitles(chosen ...string) {
 	const mostTitles = 3
 	for i, row := range s.Rows[:min(len(s.Rows), mostTitles+1)] {
 		text := strings.ToLower(strings.Join(row.Cells, " "))
@@ -148,7 +148,10 @@ func (s *Sheet) DropTitles() {
 		if first := slices.IndexFunc(row.Cells, isFilled); !slices.ContainsFunc(row.Cells[first+1:], isFilled) && roleOf(row.Cells[first]) != "email" {
 			continue
 		}
-		if strings.Contains(text, "name") || strings.Contains(text, "mail") {
+		isChosen := func(cell string) bool {
+			return slices.ContainsFunc(chosen, func(c string) bool { return isHeading(c, cell) })
+		}
+		if strings.Contains(text, "name") || strings.Contains(text, "mail") || slices.ContainsFunc(row.Cells, isChosen) {
 			width := len(s.Rows[0].Cells)
 			s.Rows = s.Rows[i:]
 			s.Rows[0].Set(width, s.Rows[0].Cell(width)) // the first row says how wide the others may be
