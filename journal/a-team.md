@@ -41,6 +41,8 @@ A change of a roll is logged when it is stored, since the console then finishes 
 
 **Names** would have outlived a deleted roll. The chain has only a salted digest of them, so they can be erased.
 
+Each report and each look at the log checks all of it. That took 3.8 s for 100,000 entries on a crowded machine, which is twenty meetings of 5,000. It is read in batches, so nothing else waits. A remembered prefix would be faster, and would miss a change to it.
+
 Signing the log would add nothing, since its key would lie beside it. Putting its digest on the ledger would stop a rewrite, but not a link that is made outside the console, which is the easier cheat. We did neither.
 
 ## Two editors
@@ -61,4 +63,11 @@ A majority of those present is measured when voting opens, since it is signed in
 
 The screen asked the console four times a second, but the console read each poll only every two seconds, in turn. It now reads those on the floor five times a second, while a screen is asking.
 
-TIMES
+`HEAVY=1 go test ./web/browsertest -v -run TestTimesOfTheRoom -meeting-size 5000 -meeting-turnout 3000`. The console, Chromium, the voters, the ledger, a gateway and three operators shared three cores of a crowded machine. Each column is one run. Voters cast ballots that were made beforehand, 50 a second, and held no page open.
+
+| How far the screen was behind, in ms | Toy profile | Standard |
+|---|--:|--:|
+| A check-in: median; worst of 3,000 | 134; 287 | 141; 449 |
+| A receipt: median; worst of 3,000 | 247; 462 | 250; 474 |
+| The close | 282 | 318 |
+| The chair's asking for that, which gives voters three seconds | 3,617 | 3,633 |

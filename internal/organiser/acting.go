@@ -139,7 +139,8 @@ func (d *Desk) logChange(tx *store.Tables, p *Poll, plan rollchange.Plan) error 
 				told = append(told, fmt.Sprintf("%s gives a proxy to %s", now.Label(), v.Label()))
 			}
 		case now.Email != "" && now.Email != old[0].Email:
-			counts.Replaced, counts.SentElsewhere = counts.Replaced+1, counts.SentElsewhere+1
+			holder, _ := tx.Voters.Get(p.ID, now.ID) // whose proxies go there too
+			counts.Replaced, counts.SentElsewhere = counts.Replaced+1, counts.SentElsewhere+1+len(holder.Holds)
 			told = append(told, fmt.Sprintf("%s gets a new link, at %s in place of %s", old[0].Label(), now.Email, cmp.Or(old[0].Email, "no address")))
 		default:
 			counts.Replaced++

@@ -2,6 +2,7 @@ package organiser
 
 import (
 	"bytes"
+	"cmp"
 	"go/ast"
 	"go/parser"
 	"go/token"
@@ -12,11 +13,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/organiser/actions"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/organiser/staff"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
 
 var deputy = staff.Person{Name: "dee@example.org", Role: staff.Deputy}
@@ -74,6 +78,58 @@ func TestTheLogCountsEveryLinkThatLeaves(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAProxyIsCountedWhereverItGoes(t *testing.T) {
+	t.Parallel()
+	bubble.Run(t, bubble.Config{Gateways: 2}, func(t *testing.T, n *bubble.Network) {
+		o := officeIn(t, n)
+		o.makeRollCalmly()
+		o.must(o.Delegate(t.Context(), o.id, rollchange.Delegation{Giver: address(0), Holder: address(1)}))
+		o.link(1)
+		o.wantCounts(actions.Counts{Shown: 2, Replaced: 1, SentElsewhere: 1})
+		o.refused(o.As(staff.Person{Name: "hal", Role: staff.HelpDesk}).Resend(o.id, 0), "has given a proxy")
+		o.must(o.Replace(t.Context(), o.id, 1, "elsewhere@example.org"))
+		if got, _ := o.LogSummary(o.id); got.SentElsewhere != 3 {
+			t.Errorf("the log has %+v", got)
+		}
+	})
+}
+
+func TestAReplacementThatIsRefusedIsNotCounted(t *testing.T) {
+	inClub(t, func(o *office, n *bubble.Network) {
+		o.makeRollCalmly()
+		o.config.Payer = deriveRegistrar(n.Treasury, "has no coins", nil)
+		o.refused(o.Replace(o.Context(), o.id, 0, "elsewhere@example.org"), "holds too little")
+		if log := o.wantCounts(actions.Counts{}); log.Entries != 2 {
+			t.Errorf("the log has %d entries, and should have the change and its refusal", log.Entries)
+		}
+	})
+}
+
+func TestALongLogIsReadWhole(t *testing.T) {
+	t.Parallel()
+	o, size := newBareOffice(t), 2001
+	if os.Getenv("HEAVY") != "" {
+		size = 100_000
+	}
+	o.must(o.db.Transact(func(tx *store.Tables) (err error) {
+		for range size {
+			err = cmp.Or(err, o.log(tx, nil, "saved a backup", actions.Counts{Backups: 1}, address(0)))
+		}
+		return err
+	}))
+	began := time.Now()
+	o.wantCounts(actions.Counts{Backups: size})
+	t.Logf("%d entries are checked in %v", size, time.Since(began))
+}
+
+func newBareOffice(t *testing.T) *office {
+	desk, err := Open(Config{Keys: testKeys, Path: filepath.Join(t.TempDir(), "desk.sqlite")})
+	o := &office{T: t, Desk: desk}
+	o.must(err)
+	t.Cleanup(func() { o.Close() })
+	return o
 }
 
 func TestARestoreKeepsBothLogsAndTheTeam(t *testing.T) {
@@ -163,11 +219,7 @@ func TestLinksAreMadeOnlyOnTheKnownRoads(t *testing.T) {
 
 func TestWhoMaySignIn(t *testing.T) {
 	t.Parallel()
-	o := &office{T: t}
-	var err error
-	o.Desk, err = Open(Config{Keys: testKeys, Path: filepath.Join(t.TempDir(), "desk.sqlite")})
-	o.must(err)
-	defer o.Close()
+	o := newBareOffice(t)
 	kim := staff.Person{Name: "kim@example.org", Role: staff.Owner}
 	o.must(o.GiveRole(kim))
 	signIn := func(subject, email string) (string, error) {

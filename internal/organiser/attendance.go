@@ -13,6 +13,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/actions"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
@@ -144,6 +145,8 @@ type Attendee struct {
 	// Attends is "present", "represented" or "absent".
 	Attends string `json:"attends"`
 	SinceMs int64  `json:"since_ms,omitempty"`
+	// Holder names whoever has their proxy.
+	Holder string `json:"holder,omitempty"`
 }
 
 // Attendees is [Desk.Voters] for the desk. The selection is empty for everybody, or one value of Attends.
@@ -151,6 +154,14 @@ func (d *Desk) Attendees(front, selection, search string) (found []Attendee, err
 	voters, err := d.Voters(front, "all", search)
 	if err != nil {
 		return nil, err
+	}
+	proxies, err := d.Proxies(front)
+	if err != nil {
+		return nil, err
+	}
+	holders := map[uint32]string{}
+	for _, proxy := range proxies.Held {
+		holders[proxy.Giver.ID] = proxy.Holder.Label()
 	}
 	attending := map[uint32]store.Attendee{}
 	err = d.atMeeting(front, func(tx *store.Tables, p *Poll) error {
@@ -162,7 +173,7 @@ func (d *Desk) Attendees(front, selection, search string) (found []Attendee, err
 	})
 	found = make([]Attendee, len(voters))
 	for i, v := range voters {
-		found[i] = Attendee{v, "absent", attending[v.ID].SinceMs}
+		found[i] = Attendee{v, "absent", attending[v.ID].SinceMs, holders[v.ID]}
 		if found[i].SinceMs > 0 {
 			found[i].Attends = "present"
 		} else if attending[v.ID].IsRepresented {
@@ -182,32 +193,35 @@ func (d *Desk) WriteAttendance(w io.Writer, front string) error {
 	if err != nil {
 		return err
 	}
-	rows := [][]string{{"number", "name", "email", "weight", "group", "attends", "since"}}
+	rows := [][]string{{"number", "name", "email", "weight", "group", "attends", "since", "proxy_holder"}}
 	for _, a := range all {
 		var since string
 		if a.SinceMs > 0 {
 			since = time.UnixMilli(a.SinceMs).Format(time.RFC3339)
 		}
-		rows = append(rows, append(cellsOf(a.Member, p.Form().Decimals), a.Attends, since))
+		rows = append(rows, append(cellsOf(a.Member, p.Form().Decimals), a.Attends, since, roll.EscapeFormula(a.Holder)))
 	}
-	return WriteCSV(w, rows)
+	return WriteCSV(w, withProfiles(rows, func(i int) Member { return all[i].Member }))
 }
 
-// EndMeeting checks everybody out, and takes other polls off the room's screen.
+// EndMeeting ends the proxies, checks everybody out, and takes other polls off the room's screen. If it fails, it can be asked for again.
 func (d *Desk) EndMeeting(ctx context.Context, front string) error {
+	last, err := d.Attendance(front)
+	if err != nil {
+		return err
+	}
+	if err := d.EndProxies(ctx, front); err != nil {
+		return err
+	}
 	return d.atMeeting(front, func(tx *store.Tables, p *Poll) error {
 		polls, err := tx.Polls.OnRoll(p)
-		if err != nil {
-			return err
-		}
-		all, err := tx.Attendance.Count(p)
 		for _, poll := range polls {
 			if poll.Shown != (store.Shown{}) {
 				poll.Shown = store.Shown{}
 				err = cmp.Or(err, tx.Polls.Put(poll))
 			}
 		}
-		what := fmt.Sprintf("ended the meeting, with %d present and %d represented, who weighed %s", all.Present.Heads, all.Represented.Heads, count.Format(together(all).Weight, p.Standing.Decimals))
+		what := fmt.Sprintf("ended the meeting, with %d present and %d represented, who weighed %s", last.Present.Heads, last.Represented.Heads, last.Together.Weight)
 		return cmp.Or(err, tx.Attendance.Clear(p), d.log(tx, p, what, actions.Counts{}, ""))
 	})
 }

@@ -112,17 +112,19 @@ func (d *Desk) handOut(i *issuer, voters []Voter, by road) ([]linkedVoter, error
 		return nil, store.ErrProxyGiven
 	}
 	voters = slices.DeleteFunc(slices.Clone(voters), func(v Voter) bool { return v.Proxy.Given })
-	counts := actions.Counts{Exported: len(voters)}
-	if by == onScreen {
-		counts = actions.Counts{Shown: len(voters)}
-	}
-	const mostNamed = 20
 	var whose []string
-	for _, v := range voters[:min(len(voters), mostNamed)] {
+	for _, v := range voters {
 		whose = append(whose, v.Label())
+		for _, giver := range v.Holds { // whose votes the link has too
+			whose = append(whose, giver.Label())
+		}
 	}
-	if len(voters) > mostNamed {
-		whose = append(whose, fmt.Sprintf("and %d more", len(voters)-mostNamed))
+	counts := actions.Counts{Exported: len(whose)}
+	if by == onScreen {
+		counts = actions.Counts{Shown: len(whose)}
+	}
+	if mostNamed := 20; len(whose) > mostNamed {
+		whose = append(whose[:mostNamed], fmt.Sprintf("and %d more", len(whose)-mostNamed))
 	}
 	if err := d.db.Transact(func(tx *store.Tables) error { return d.log(tx, i.Poll, string(by), counts, strings.Join(whose, "; ")) }); err != nil {
 		return nil, err

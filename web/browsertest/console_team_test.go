@@ -171,6 +171,9 @@ func TestATeamHoldsAWeightedMeeting(t *testing.T) {
 	room.await("#answers", "over half of the 24 on the roll")
 	room.photograph("room-advance")
 
+	chair.click("#tab-attendance", "#end-meeting", "#confirm")
+	room.await(".room", "0 of 6 members are here")
+
 	watcher.click("#tab-log")
 	watcher.await(".tiles", "Links exported6")
 	wantAll(t, watcher.text("#log"), "hal@example.orgHelp deskAsked for a link to be sent again", "dee@example.orgDeputyClosed the voting", "Saved links to a file 6 links exported")

@@ -66,10 +66,15 @@ func TestEachRoleAgainstEachRoute(t *testing.T) {
 		handler.ServeHTTP(response, request)
 		return response
 	}
+	sessions := map[staff.Role]string{}
 	signIn := func(role staff.Role) string {
+		if must(desk.InSession(sessions[role])).Role == role { // as it is until the route that signs out
+			return sessions[role]
+		}
 		name := strings.ReplaceAll(string(role), " ", "-")
 		check(desk.GiveRole(staff.Person{Name: name, Role: role}))
-		return must(desk.SignIn(organiser.Visitor{Provider: "ours", Subject: name, Email: name}))
+		sessions[role] = must(desk.SignIn(organiser.Visitor{Provider: "ours", Subject: name, Email: name}))
+		return sessions[role]
 	}
 	ticket := func(session, path string) (address string) {
 		json.Unmarshal(send(session, "GET", "/api/ticket?file="+url.QueryEscape(strings.TrimPrefix(path, "/files/"))).Body.Bytes(), &address)

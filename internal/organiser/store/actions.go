@@ -40,10 +40,16 @@ func (t Actions) Head() (string, error) {
 	return one[string](t.s, "SELECT digest FROM actions ORDER BY place DESC LIMIT 1")
 }
 
-// All returns the entries in the order of writing.
+// All returns the entries in the order of writing. It lets others at the store between batches, since a room may be waiting.
 func (t Actions) All() (iter.Seq[actions.Entry], error) {
-	all, err := t.where("ORDER BY place")
-	return slices.Values(all), err
+	const batch = 1000
+	var all []actions.Entry
+	for last := ""; ; last = all[len(all)-1].Digest {
+		some, err := t.where("WHERE place > ifnull((SELECT place FROM actions WHERE digest = ?), 0) ORDER BY place LIMIT ?", last, batch)
+		if all = append(all, some...); len(some) < batch {
+			return slices.Values(all), err
+		}
+	}
 }
 
 // Latest returns so many entries, the newest first, after skipping some. They are one roll's and the console's own, unless roll is empty.

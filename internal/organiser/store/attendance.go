@@ -37,8 +37,9 @@ type Attendee struct {
 
 // attendees is every present member of roll ?2, whose own row is ?1. Each has one row, and so counts once.
 const attendees = `
-	SELECT m.id, m.weight, ifnull(a.since_ms, 0) AS since_ms, 0 AS represented
-	FROM members m LEFT JOIN attendance a ON a.front = ?1 AND a.id = m.id WHERE m.roll = ?2 AND m.weight > 0`
+	SELECT m.id, m.weight, ifnull(a.since_ms, 0) AS since_ms, NOT ifnull(a.since_ms, 0) AND ifnull(h.since_ms, 0) AS represented
+	FROM members m LEFT JOIN attendance a ON a.front = ?1 AND a.id = m.id LEFT JOIN attendance h ON h.front = ?1 AND h.id = m.holder
+	WHERE m.roll = ?2 AND m.weight > 0`
 
 // Attending returns those who are present or represented.
 func (t Attendance) Attending(front *Poll) ([]Attendee, error) {

@@ -8,7 +8,7 @@ import { button, confirm, editing, form, live } from "./controls.js";
 import { attendanceFigures, readAttendance } from "./present.js";
 import { may } from "./rights.js";
 
-/** @typedef {{id: number, name?: string, email?: string, member_no?: string, weight: number, attends: string, since_ms?: number, proxy?: {given?: boolean}}} Attendee */
+/** @typedef {{id: number, name?: string, email?: string, member_no?: string, weight: number, attends: string, since_ms?: number, holder?: string}} Attendee */
 
 const selections = [["", "Everyone"], ["present", "Present"], ["represented", "Represented"], ["absent", "Absent"]];
 
@@ -16,10 +16,12 @@ const selections = [["", "Everyone"], ["present", "Present"], ["represented", "R
 const labelOf = ({ name, email, member_no }) => name || email || member_no || "";
 
 /** @param {Attendee} member */
-function state({ attends, since_ms, proxy }) {
-  if (attends === "absent") return h("span.pill.plain", "Absent");
-  if (attends === "represented") return h("span.pill.busy", "Represented");
-  return h("div", h("span.pill.good", "Present"), h("p.muted.small", `Since ${timeOfDay(since_ms)}`, proxy?.given && ". Their proxy's holder still has their vote"));
+function state({ attends, since_ms, holder }) {
+  const [tone, word, note] = {
+    present: ["good", "Present", [`Since ${timeOfDay(since_ms ?? 0)}`, holder && [". ", quoted(holder), " has their vote until the proxy is withdrawn"]]],
+    represented: ["busy", "Represented", ["By ", quoted(holder)]],
+  }[attends] ?? ["plain", "Absent", holder && ["Their proxy, ", quoted(holder), ", has not checked in"]];
+  return h("div", h(`span.pill.${tone}`, word), note && h("p.muted.small", note));
 }
 
 /** @type {(roll: {id: string, weighted: boolean, weight_decimals?: number}, path: string) => unknown} */
