@@ -25,6 +25,8 @@ const (
 	uploadSilence = 2 * time.Second
 	// longestTrust is how long after the upload a carrier is counted on, whatever it says, unless others are as slow.
 	longestTrust = 2 * time.Second
+	// stuckTrust is how long a carrier that says that it is stuck is taken to go on trying.
+	stuckTrust = 20 * time.Second
 	// In a rush a box that is well may be slow even to say so, and each copy adds to the load. So does that of a dealing, which is in no hurry.
 	rushStretch = 4
 )
@@ -45,8 +47,8 @@ type Delivery struct {
 	First uint32
 	// Heard, if set, is given every message of every carrier. It may be called concurrently, and just after Carry has returned.
 	Heard func(keeper uint32, response *api.CarryResponse)
-	// Assured, if set, is called in the same way while so many boxes are at work on the piece that one must be honest.
-	// Until the time that it is given, the shard is only busy, and a copy by any other way would add to that.
+	// Assured, if set, is told in the same way until when so many boxes have the piece that one must be honest and in working order.
+	// Until then the shard or the ledger is only busy or out, and a copy by way of a replica would add to that.
 	Assured func(until time.Time)
 }
 
@@ -129,7 +131,7 @@ func (s *Shard) newCarrying(d Delivery) *carrying {
 		silence *= rushStretch
 	}
 	return &carrying{
-		Delivery: d, shard: s, until: make([]time.Time, len(s.boxes)), working: make([]time.Time, len(s.boxes)),
+		Delivery: d, shard: s, until: make([]time.Time, len(s.boxes)), working: make([]time.Time, len(s.boxes)), holding: make([]time.Time, len(s.boxes)),
 		request:  &api.CarryRequest{Shard: s.number, Write: d.Write, Attachment: d.Attachment, PatienceMs: uint32(silence.Milliseconds())},
 		patience: silence + 2*cmp.Or(time.Duration(s.roundTrip.Load()), unknownRoundTrip),
 	}
@@ -147,29 +149,33 @@ type carrying struct {
 	until []time.Time
 	// working is by when each box that has the piece is to speak again.
 	working []time.Time
+	// holding is the same, or later for a box that is stuck. That is a reason to try the other boxes, but a replica could only do so too.
+	holding []time.Time
 }
 
 // vouched never looks further ahead than one patience, so that the race sees it when an upload's long allowance ends early.
 func (c *carrying) vouched(peer int) time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	until := slices.MaxFunc([]time.Time{c.until[peer], c.assuredUntil()}, time.Time.Compare)
+	until := slices.MaxFunc([]time.Time{c.until[peer], c.assuredUntil(c.working)}, time.Time.Compare)
 	return slices.MinFunc([]time.Time{until, time.Now().Add(c.patience)}, time.Time.Compare)
 }
 
 // assuredUntil needs c.mu held.
-func (c *carrying) assuredUntil() time.Time {
-	return slices.SortedFunc(slices.Values(c.working), time.Time.Compare)[c.shard.quorum-1]
+func (c *carrying) assuredUntil(byBox []time.Time) time.Time {
+	return slices.SortedFunc(slices.Values(byBox), time.Time.Compare)[c.shard.quorum-1]
 }
 
 // hear notes that a box is to speak again within some time, and is counted on by itself for no more than trust.
-func (c *carrying) hear(peer int, within, trust time.Duration) {
+// It will have the piece for at least holds.
+func (c *carrying) hear(peer int, within, trust, holds time.Duration) {
 	c.mu.Lock()
 	now := time.Now()
 	c.working[peer], c.until[peer] = now.Add(within), now.Add(min(within, trust))
-	assured := c.assuredUntil()
+	c.holding[peer] = now.Add(max(within, holds))
+	assured := c.assuredUntil(c.holding)
 	c.mu.Unlock()
-	if c.Assured != nil && assured.After(now) {
+	if c.Assured != nil {
 		c.Assured(assured)
 	}
 }
@@ -182,7 +188,7 @@ func (c *carrying) countOn(peer int, d time.Duration) {
 
 // ask sends the piece to one box, and follows it to the end.
 func (c *carrying) ask(ctx context.Context, peer int) error {
-	defer c.hear(peer, 0, 0)
+	defer c.hear(peer, 0, 0, 0)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	uploading := func() { c.countOn(peer, uploadSilence) }
@@ -203,9 +209,9 @@ func (c *carrying) ask(ctx context.Context, peer int) error {
 			arrived = time.Now()
 		}
 		if said.Step == api.CarryResponse_STEP_UNSPECIFIED { // it is stuck
-			c.hear(peer, 0, 0)
+			c.hear(peer, 0, 0, stuckTrust)
 		} else {
-			c.hear(peer, c.patience+time.Since(arrived), longestTrust-time.Since(arrived))
+			c.hear(peer, c.patience+time.Since(arrived), longestTrust-time.Since(arrived), 0)
 		}
 		if c.Heard != nil {
 			c.Heard(uint32(peer+1), said)

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/sys/stack"
 )
 
 // LeastPause and LongestPause bound the wait before a peer that failed is asked again.
@@ -140,6 +142,7 @@ func (r *running[T]) askAll(ctx context.Context, now time.Time) {
 		r.pending[peer] = r.newAttempt(peer, now)
 		r.race.CountOn(peer, r.countedUntil(peer))
 		go func() {
+			stack.Grow()
 			value, err := r.Ask(ctx, peer)
 			r.answers <- answer[T]{peer, value, err}
 		}()

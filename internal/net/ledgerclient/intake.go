@@ -124,11 +124,10 @@ func (c *Client) beatThrough(ctx context.Context, replica int, request *api.Subm
 
 // OfferTotal offers a box's signed total until ctx ends, which its caller must see to once the log shows the job
 // closed or final. Q boxes must meet at one replica. So it goes to the leader, and after a second to all the others
-// too; or after a quarter of that, if the leader has not taken it.
+// too; or after a quarter of that, if the leader has not taken it; or somewhat later, if other totals are still being logged.
 // It returns a refusal that trying again would not cure, if there was one.
 func (c *Client) OfferTotal(ctx context.Context, request *api.SubmitTotalRequest) error {
-	c.intake.convoys.offered.Add(1)
-	defer c.intake.convoys.offered.Add(-1)
+	defer c.intake.convoys.offer()()
 	var offers sync.WaitGroup
 	var leaderTookIt atomic.Bool
 	refusals, leader := make([]error, c.Pool.Len()), c.fromLeader(ctx, 0)
@@ -139,12 +138,15 @@ func (c *Client) OfferTotal(ctx context.Context, request *api.SubmitTotalRequest
 				sleep.For(ctx, quarter)
 				if leaderTookIt.Load() {
 					sleep.For(ctx, 3*quarter)
+					c.intake.convoys.awaitLull(ctx, 4*quarter)
 				}
 			}
 			for pause := hedge.LeastPause; ctx.Err() == nil; pause = min(4*pause, surveyPatience) {
 				err := c.submitTotal(ctx, replica, request)
 				if err == nil && replica == leader {
 					leaderTookIt.Store(true)
+				} else if (replica == leader || leader < 0) && ctx.Err() == nil {
+					c.doubtLeader()
 				}
 				if !api.ReasonOf(err).Retryable() {
 					refusals[replica], pause = err, surveyPatience

@@ -12,6 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	protocol "github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // A convoy waits for gatherTotals from its first total, and then leaves. It has room for convoyBytes of them.
@@ -21,6 +22,9 @@ const gatherTotals, convoyBytes = 3 * time.Millisecond, 1 << 20
 type convoys struct {
 	// offered counts the totals that are on offer. A lone one waits for no other.
 	offered atomic.Int32
+	// settled is when an offer last ended.
+	settled atomic.Pointer[time.Time]
+	seeking atomic.Bool
 
 	mu   sync.Mutex
 	next map[int]*convoy
@@ -32,6 +36,38 @@ type convoy struct {
 	// taken may be read once done is closed. It is nil if the totals are to go by themselves.
 	taken []bool
 	done  chan struct{}
+}
+
+// offer counts a total until done is called.
+func (all *convoys) offer() (done func()) {
+	all.offered.Add(1)
+	return func() {
+		all.offered.Add(-1)
+		all.settled.Store(new(time.Now()))
+	}
+}
+
+// awaitLull waits, for up to twice a lull, until no offer has ended for that long. Until then the leader is only busy,
+// and each replica that was asked too would log the total again.
+func (all *convoys) awaitLull(ctx context.Context, lull time.Duration) {
+	for range 2 {
+		if last := all.settled.Load(); last != nil {
+			sleep.For(ctx, lull-time.Since(*last))
+		}
+	}
+}
+
+// doubtLeader asks in the background who leads now. Until that is known, every total goes late, and to every replica.
+func (c *Client) doubtLeader() {
+	const apart = 100 * time.Millisecond
+	if c.intake.convoys.seeking.CompareAndSwap(false, true) {
+		time.AfterFunc(apart, func() {
+			defer c.intake.convoys.seeking.Store(false)
+			ctx, cancel := context.WithTimeout(context.Background(), surveyPatience)
+			defer cancel()
+			c.status(ctx)
+		})
+	}
 }
 
 // submitTotal is SubmitTotal at one replica. A total that is not taken in company goes again alone, which also tells why.

@@ -8,6 +8,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/boxclient"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/sys/stack"
 )
 
 // A Progress is how far one piece has got.
@@ -33,7 +34,10 @@ func Report(ctx context.Context, request *api.CarryRequest, send func(*api.Carry
 	p := &Progress{stuck: make(chan struct{}, 1), shares: make(chan []*api.Share, 1)}
 	p.reach(api.CarryResponse_STEP_RECEIVED)
 	first, began, done := p.response(nil), time.Now(), make(chan error, 1)
-	go func() { done <- carry(ctx, p) }()
+	go func() {
+		stack.Grow()
+		done <- carry(ctx, p)
+	}()
 
 	timer := time.NewTimer(boxclient.NextSign(request, 0))
 	defer timer.Stop()

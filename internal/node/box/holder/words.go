@@ -13,6 +13,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+	"github.com/quorumglass/quorumglass/internal/sys/stack"
 )
 
 // sound is the verdict on a piece that has failed no check.
@@ -83,7 +84,10 @@ func (h *Holder) storeWork(ctx context.Context, request *api.StoreWorkRequest) (
 	var checks sync.WaitGroup
 	for i, p := range pieces {
 		if verdicts[i] == sound {
-			checks.Go(func() { verdicts[i] = api.ReasonOf(rpc.Refusal(h.take(ctx, p, request.Pieces[i].Attachment))) })
+			checks.Go(func() {
+				stack.Grow()
+				verdicts[i] = api.ReasonOf(rpc.Refusal(h.take(ctx, p, request.Pieces[i].Attachment)))
+			})
 		}
 	}
 	checks.Wait()

@@ -165,13 +165,13 @@ func (l *Line) Call(now time.Time, swamped bool) (called []uint64, wake time.Tim
 	return called, time.Time{}
 }
 
-// lastCall is when a poll goes without a place, or enough stuck ones would keep it past its deadline. A swamped
-// ledger would end fewer for that, so there it waits while the line moves. But that is only one replica's word,
-// which the log belies if more polls have lost their places without ending than have ended.
+// lastCall is when a poll goes without a place, or enough stuck ones would keep it past its deadline. Machines
+// that are swamped, or are ending polls as fast as they can, would end fewer for that, so there it waits while the line moves.
+// The log belies both if more polls have lost their places without ending than have ended.
 func (l *Line) lastCall(p *poll, swamped bool) time.Time {
 	last := p.deadline.Add(-2 * Patience)
 	belied := l.ended > 0 && l.unended-len(l.inside) > l.ended
-	if stuck := l.moved.Add(Patience); swamped && !belied && stuck.After(last) {
+	if stuck := l.moved.Add(Patience); (swamped || l.ended > 0) && !belied && stuck.After(last) {
 		return stuck
 	}
 	return last

@@ -103,7 +103,7 @@ func (s *sending) carry(ctx context.Context, shard *boxclient.Shard) {
 	// turned to them once the queue was a few seconds long, that would never get shorter.
 	last := s.halfway()
 	for wait := s.patience(s.Errand); wait > 0 && sleep.For(carrying, wait) == nil; {
-		wait = min(time.Until(*assured.Load()), time.Until(last))
+		wait = min(time.Until(*assured.Load()), time.Until(last), longestPatience)
 	}
 }
 
