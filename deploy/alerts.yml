@@ -9,7 +9,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not answer."}
       - alert: NodeKeepsRestarting
-        # A replica with a full disk exits, and is started again. It may be up too often for NodeDown.
+        # A replica whose disk fails, or is full at its start, exits and is started again. It may be up too often for NodeDown.
         expr: changes(process_start_time_seconds{job=~"quorumglass.*"}[10m]) > 2
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} keeps stopping; see its log. Is its disk full?"}

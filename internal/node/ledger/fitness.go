@@ -22,6 +22,8 @@ import (
 
 const astrayAdvice = `see "A replica that has gone astray" in the runbook`
 
+var errFull = errors.New("its disk is full, so it gives only results and receipts; make room, and do not restart it")
+
 var errUnproven = errors.New("it is waiting for enough replicas to sign its log")
 
 // standing is what a replica knows of its own log.
@@ -37,7 +39,15 @@ type standing struct {
 // for no write. It returns nil if there is no such reason.
 func (n *node) whyNotServing() error {
 	status := n.replica.Status()
-	if status.Stuck != "" {
+	if status.Stuck != "" && status.Full {
+		return errFull
+	}
+	return n.whyNotAnswering(status)
+}
+
+// whyNotAnswering is about what can never change. A full disk still reads, and all replicas' disks fill together.
+func (n *node) whyNotAnswering(status replica.Status) error {
+	if status.Stuck != "" && !status.Full {
 		return fmt.Errorf("its disk hangs: %s has taken seconds, and has not ended", status.Stuck)
 	}
 	if !status.Open {

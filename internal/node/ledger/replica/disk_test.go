@@ -42,10 +42,12 @@ func TestDiskFailureStopsTheReplica(t *testing.T) {
 		folder string
 		err    error
 	}{
-		"full log":    {writes, "/db/", syscall.ENOSPC},
-		"full blobs":  {writes, "/blobs/", syscall.ENOSPC},
-		"fsync log":   {syncs, "/db/", syscall.EIO},
-		"fsync blobs": {syncs, "/blobs/", syscall.EIO},
+		"write log":                {writes, "/db/", syscall.EIO},
+		"write blobs":              {writes, "/blobs/", syscall.EIO},
+		"fsync finds the log full": {syncs, "/db/", syscall.ENOSPC},
+		"fsync finds blobs full":   {syncs, "/blobs/", syscall.ENOSPC},
+		"fsync log":                {syncs, "/db/", syscall.EIO},
+		"fsync blobs":              {syncs, "/blobs/", syscall.EIO},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -78,6 +80,48 @@ func TestDiskFailureStopsTheReplica(t *testing.T) {
 					t.Error("a blob was confirmed on a broken disk")
 				}
 			case <-time.After(100 * time.Millisecond): // parked with the disk
+			}
+		})
+	}
+}
+
+func TestAWriteWaitsForRoomAndIsConfirmedOnlyThen(t *testing.T) {
+	for _, folder := range []string{"/db/", "/blobs/"} {
+		t.Run(folder[1:], func(t *testing.T) {
+			t.Parallel()
+			var full atomic.Bool
+			refused := make(chan struct{})
+			c := newCluster(t, 1, func(cfg *Config) {
+				cfg.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+					if !full.Load() || (op.Kind != errorfs.OpFileWrite && op.Kind != errorfs.OpFileWriteAt) || !strings.Contains(op.Path, folder) {
+						return nil
+					}
+					select {
+					case refused <- struct{}{}:
+					default:
+					}
+					return syscall.ENOSPC
+				}))
+			})
+			p := c.processes[0]
+			full.Store(true)
+			confirmed := make(chan error, 1)
+			go func() {
+				_, err := p.PutBlob(t.Context(), []byte("blob"))
+				confirmed <- err
+			}()
+			for range 2 {
+				select {
+				case <-refused:
+				case err := <-confirmed:
+					t.Fatalf("on a full disk the blob was answered: %v", err)
+				case <-p.done:
+					t.Fatalf("the replica stopped with %v", p.err)
+				}
+			}
+			full.Store(false)
+			if err := <-confirmed; err != nil {
+				t.Error(err)
 			}
 		})
 	}

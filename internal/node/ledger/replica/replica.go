@@ -61,6 +61,7 @@ type Status struct {
 	Open      bool   // past the recovery gate, and serving
 	Waiting   string // if not Open, what for, in words
 	Stuck     string // what has been waiting for the disk for seconds, in words, or empty
+	Full      bool   // a write is waiting for room on the disk
 	Outpaced  bool   // the others have committed what has been waiting for the disk for a second
 	Term      uint64
 	Committed uint64
@@ -191,6 +192,7 @@ func (r *Replica) Status() Status {
 		Leader:        view.Leader,
 		Waiting:       view.Waiting,
 		Stuck:         view.Stuck,
+		Full:          r.disk.Full(),
 		Outpaced:      view.Outpaced,
 		Recovering:    view.Recovering,
 		Term:          view.Term,

@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"io/fs"
 	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// ErrDisk wraps a failed write or fsync, a full disk, or corruption.
+// ErrDisk wraps a failed write or fsync, a disk that is full at the start, or corruption.
 var ErrDisk = errors.New("replica: disk failure")
 
 // A Disk is a file system that stops at its first failure to write.
@@ -19,11 +22,50 @@ var ErrDisk = errors.New("replica: disk failure")
 // retries some failures for ever and panics on others. So no such error is ever
 // returned: the goroutine that meets it is parked, and Failed is closed for the
 // process to report it and exit. The next start goes through the gate as usual.
+//
+// A write that is refused for want of room is another matter, since the kernel has taken
+// nothing that it could drop. After [Disk.AwaitRoom] it waits, as on a disk that hangs.
 type Disk struct {
 	vfs.FS
 	once   sync.Once
 	err    error
 	failed chan struct{}
+
+	patient atomic.Bool
+	waiting atomic.Int32
+}
+
+// roomEvery is how often a write tries again.
+const roomEvery = 500 * time.Millisecond
+
+// AwaitRoom is for a running replica, which can go on answering from what it has.
+func (d *Disk) AwaitRoom() { d.patient.Store(true) }
+
+// Full reports whether a write is waiting for room.
+func (d *Disk) Full() bool { return d.waiting.Load() > 0 }
+
+// withRoom must not be given a sync.
+func (d *Disk) withRoom(write func() error) error {
+	isFull := func(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+	err := write()
+	if !isFull(err) || !d.patient.Load() {
+		return err
+	}
+	d.waiting.Add(1)
+	defer d.waiting.Add(-1)
+	for ; isFull(err); err = write() {
+		time.Sleep(roomEvery)
+	}
+	return err
+}
+
+func (d *Disk) opened(name string, open func() (vfs.File, error)) (vfs.File, error) {
+	var f vfs.File
+	d.Check(d.withRoom(func() (err error) {
+		f, err = open()
+		return err
+	}))
+	return file{f, d, name}, nil
 }
 
 // NewDisk wraps a file system.
@@ -84,15 +126,11 @@ func (d *Disk) MakeDir(name string) error {
 // The rest wraps the methods of vfs.FS and vfs.File that write.
 
 func (d *Disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f, err := d.FS.Create(name, category)
-	d.Check(err)
-	return file{f, d, name}, nil
+	return d.opened(name, func() (vfs.File, error) { return d.FS.Create(name, category) })
 }
 
 func (d *Disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	f, err := d.FS.OpenReadWrite(name, category, options...)
-	d.Check(err)
-	return file{f, d, name}, nil
+	return d.opened(name, func() (vfs.File, error) { return d.FS.OpenReadWrite(name, category, options...) })
 }
 
 func (d *Disk) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -124,13 +162,21 @@ func (f file) check(doing string, err error) error {
 	return nil
 }
 
-func (f file) Write(p []byte) (int, error) {
-	n, err := f.File.Write(p)
-	return n, f.check("writing", err)
+func (f file) Write(p []byte) (written int, _ error) {
+	err := f.disk.withRoom(func() error {
+		n, err := f.File.Write(p[written:])
+		written += n
+		return err
+	})
+	return written, f.check("writing", err)
 }
 
-func (f file) WriteAt(p []byte, offset int64) (int, error) {
-	n, err := f.File.WriteAt(p, offset)
+// WriteAt begins again from the start, which keeps direct writes aligned.
+func (f file) WriteAt(p []byte, offset int64) (n int, _ error) {
+	err := f.disk.withRoom(func() (err error) {
+		n, err = f.File.WriteAt(p, offset)
+		return err
+	})
 	return n, f.check("writing", err)
 }
 
