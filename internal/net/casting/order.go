@@ -41,6 +41,19 @@ func Order(poll uint64, serial, stripe uint32, n int) []int {
 	return order
 }
 
+// Prefer moves forward the one gateway to which a device has a connection. In a crowd a second handshake would wait behind all
+// others, and cost half as much again. A small poll's ballots still meet in one place, so there it comes second.
+func Prefer(order []int, connected, voters int) []int {
+	from, to := slices.Index(order, connected), 1
+	if voters > largePoll {
+		to = 0
+	}
+	if from <= to {
+		return order
+	}
+	return slices.Insert(slices.Delete(order, from, from+1), to, connected)
+}
+
 // mix is MurmurHash3's 32-bit finaliser. It is a permutation, so no two gateways tie.
 func mix(x uint32) uint32 {
 	x = (x ^ x>>16) * 0x85ebca6b

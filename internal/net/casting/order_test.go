@@ -3,6 +3,7 @@ package casting
 import (
 	"encoding/json"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -35,6 +36,20 @@ func TestAPollBeginsAtAsManyGatewaysAsItsRateNeeds(t *testing.T) {
 		}
 		if len(first) != want {
 			t.Errorf("50,000 voters in %d s begin at %d gateways, not %d", seconds, len(first), want)
+		}
+	}
+}
+
+func TestTheGatewayThatHasAConnectionIsAmongTheFirstTwo(t *testing.T) {
+	for _, c := range []struct {
+		connected, voters int
+		want              []int
+	}{
+		{3, 5000, []int{3, 2, 0, 1}}, {3, 50, []int{2, 3, 0, 1}},
+		{2, 5000, []int{2, 0, 1, 3}}, {2, 50, []int{2, 0, 1, 3}}, {-1, 5000, []int{2, 0, 1, 3}},
+	} {
+		if got := Prefer([]int{2, 0, 1, 3}, c.connected, c.voters); !slices.Equal(got, c.want) {
+			t.Errorf("connected to %d, of %d voters: got %v, want %v", c.connected, c.voters, got, c.want)
 		}
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
+	"sync"
 	"sync/atomic"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -90,8 +91,8 @@ type Client struct {
 	clock      clockCheck
 	// erasHeardMs is when two gateways were last asked for the eras.
 	erasHeardMs atomic.Int64
-	// streams carries watches. What they say is only ever a reason to look.
-	streams *ledgerclient.Client
+	// streams carries watches. What they say is only ever a reason to look. A voter needs none.
+	streams func() *ledgerclient.Client
 
 	castViaGateways bool
 	routes          routes
@@ -128,7 +129,7 @@ func New(config Config) (*Client, error) {
 		}
 	}
 	c.health = newHealth(c.gateways, c.http)
-	c.streams = ledgerclient.ViaGateways(config.Genesis, urls, c.http)
+	c.streams = sync.OnceValue(func() *ledgerclient.Client { return ledgerclient.ViaGateways(config.Genesis, urls, c.http) })
 	return c, nil
 }
 

@@ -46,7 +46,7 @@ func (c *Client) Follow(ctx context.Context, ids ...uint64) iter.Seq2[*api.Job, 
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		updates := make(chan *api.WatchJobsResponse_Update)
-		go Watch(ctx, c.streams, &api.WatchJobsRequest{Ids: ids, Detail: true, WithProof: true}, func(response *api.WatchJobsResponse) {
+		go Watch(ctx, c.streams(), &api.WatchJobsRequest{Ids: ids, Detail: true, WithProof: true}, func(response *api.WatchJobsResponse) {
 			for _, update := range response.GetUpdates() {
 				select {
 				case updates <- update:

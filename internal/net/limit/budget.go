@@ -64,6 +64,16 @@ func (b *Budget) Used() int {
 	return b.used
 }
 
+// mostHeld is what the largest holder holds.
+func (b *Budget) mostHeld() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.byHeld) == 0 {
+		return 0
+	}
+	return b.byHeld[0].held
+}
+
 // Hold returns a hold of nothing, which must be released. If its room goes to another
 // caller, evict is called on that one's goroutine, and must bring the release about.
 func (b *Budget) Hold(caller Caller, evict func()) *Hold { return b.hold(caller, evict, nil) }

@@ -12,15 +12,26 @@ const longestTick = 10 * time.Millisecond
 
 // lastCame returns a time by which all that has been taken from a socket had come.
 func lastCame(conn net.Conn) time.Time {
-	var quiet time.Duration
+	quiet := time.Duration(infoOf(conn).Last_data_recv) * time.Millisecond
+	return time.Now().Add(-max(0, quiet-longestTick))
+}
+
+// hasHungUp reports whether the other end has closed a connection, even if bytes from it are still unread.
+func hasHungUp(conn net.Conn) bool {
+	state := infoOf(conn).State
+	return state == unix.BPF_TCP_CLOSE_WAIT || state == unix.BPF_TCP_CLOSE
+}
+
+// infoOf returns the zero value if the kernel does not say.
+func infoOf(conn net.Conn) (info unix.TCPInfo) {
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
 			raw.Control(func(fd uintptr) {
-				if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-					quiet = time.Duration(info.Last_data_recv) * time.Millisecond
+				if told, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+					info = *told
 				}
 			})
 		}
 	}
-	return time.Now().Add(-max(0, quiet-longestTick))
+	return info
 }

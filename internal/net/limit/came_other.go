@@ -9,3 +9,6 @@ import (
 
 // lastCame knows no better time than now by which a socket's bytes had come.
 func lastCame(net.Conn) time.Time { return time.Now() }
+
+// hasHungUp cannot tell without reading.
+func hasHungUp(net.Conn) bool { return false }

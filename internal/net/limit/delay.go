@@ -59,6 +59,7 @@ func (d *delays) accepted() {
 // Busy is for how long the processors have been short. A burst of connections or of bytes costs a stranger little, so it counts for no longer than that.
 func (in *Input) TakeDelay(busy time.Duration) (delay time.Duration, turnedAway bool) {
 	d := &in.delays
+	inLobby := in.LobbyWait() // which is empty unless the processors are short
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	count, full := 0, false
@@ -73,7 +74,7 @@ func (in *Input) TakeDelay(busy time.Duration) (delay time.Duration, turnedAway 
 	if turnedAway = (full || d.turnedAway) && max(busy, delay) >= redialAfter; turnedAway {
 		delay = max(delay, redialAfter)
 	}
-	delay = max(delay, min(d.longest, busy))
+	delay = max(delay, inLobby, min(d.longest, busy))
 	d.longest, d.turnedAway = 0, false
 	return delay, turnedAway
 }

@@ -40,6 +40,7 @@ type Input struct {
 	ahead  atomic.Int64
 	trunks *semaphore.Weighted
 	delays delays
+	lobby  atomic.Pointer[lobby]
 
 	mu sync.Mutex
 	// Each has the oldest of the bytes that waited in some stretch of time. The second began with the first.
@@ -64,6 +65,18 @@ func (in *Input) join(caller Caller, as precedence) chan struct{} {
 		in.queue.lookNow()
 	}
 	return turn
+}
+
+// keepsWaiting reports whether any connection waits for a turn, or to be let in.
+func (in *Input) keepsWaiting() bool {
+	_, isOccupied := in.lobby.Load().longestWait()
+	return isOccupied || in.queue.Waiting() > 0
+}
+
+// LobbyWait returns for how long the oldest connection has waited that has yet to begin its handshake.
+func (in *Input) LobbyWait() time.Duration {
+	wait, _ := in.lobby.Load().longestWait()
+	return wait
 }
 
 // Oldest estimates when the oldest bytes came that still wait for a turn. With none, that is now.

@@ -46,6 +46,10 @@ func Listen(inner net.Listener, strangers *Budget) net.Listener {
 // ListenWith is [Listen] with connections that are read through an [Input]. While some wait for
 // their turns, a full budget keeps those, and may turn the new one away. Its budgets must let one caller hold all.
 func ListenWith(inner net.Listener, strangers *Budget, input *Input) net.Listener {
+	return newListener(inner, strangers, input)
+}
+
+func newListener(inner net.Listener, strangers *Budget, input *Input) *listener {
 	if input != nil {
 		input.delays.watch(acceptQueueOf(inner))
 	}
@@ -61,6 +65,20 @@ type listener struct {
 
 // Accept returns a [*Conn].
 func (l *listener) Accept() (net.Conn, error) {
+	for {
+		c, err := l.take()
+		if err != nil {
+			return nil, err
+		}
+		if c.move(l.strangers, c.caller) {
+			return c, nil
+		}
+		c.Conn.Close()
+	}
+}
+
+// take returns the next connection that is within the rate. It has no place yet.
+func (l *listener) take() (*Conn, error) {
 	for {
 		inner, err := l.Listener.Accept()
 		if err != nil {
@@ -78,10 +96,6 @@ func (l *listener) Accept() (net.Conn, error) {
 		if l.input != nil {
 			c.claim = new(claim)
 			c.claim.renew()
-		}
-		if !c.move(l.strangers, caller) {
-			inner.Close()
-			continue
 		}
 		return c, nil
 	}
@@ -147,7 +161,7 @@ func (c *Conn) move(to *Budget, caller Caller) (moved bool) {
 
 func (c *Conn) takePlace(hold *Hold) bool {
 	in := c.listener.input
-	if in == nil || in.queue.Waiting() == 0 {
+	if in == nil || !in.keepsWaiting() {
 		hold.Seize(1)
 		return true
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"net"
 	"net/http"
 
 	"github.com/quorumglass/quorumglass/internal/net/limit"
@@ -43,8 +44,8 @@ type limits struct {
 	// inLine holds the requests of voters whose passes have been checked.
 	inLine *limit.Budget
 
-	// These count connections.
-	public, voters *limit.Budget
+	// These count connections. Only a gateway that speaks TLS has a lobby.
+	lobby, public, voters *limit.Budget
 }
 
 func newLimits(config Config) *limits {
@@ -74,12 +75,21 @@ func newLimits(config Config) *limits {
 		// A few more than the places, so that a short line has room for long headers and a ballot that is sent again.
 		inLine: whole((config.Line + 1024) * perWaiting),
 
-		public: whole(8192), voters: whole(16384),
+		lobby: whole(8192), public: whole(8192), voters: whole(16384),
 	}
 	l.shares = &limit.Allowance{Name: "waits for polls' shares", Memory: whole(callMemory / 2), Rate: l.downloads.Rate, Waste: l.downloads.Waste, Queue: queue}
 	l.input.Proxied = config.ClientHeader != ""
-	limit.FitDescriptors(l.public, l.voters)
 	return l
+}
+
+// listen must be called once, before anything is served.
+func (l *limits) listen(inner net.Listener, isTLS bool) net.Listener {
+	if !isTLS {
+		limit.FitDescriptors(l.public, l.voters)
+		return limit.ListenWith(inner, l.public, l.input)
+	}
+	limit.FitDescriptors(l.lobby, l.public, l.voters)
+	return limit.ListenWithLobby(inner, l.lobby, l.public, l.input)
 }
 
 func (l *limits) refused() float64 {

@@ -111,10 +111,11 @@ func (d *delivery) run(ctx context.Context) (*api.Receipt, error) {
 	if d.http = d.client.HTTP(); link.IsThin() {
 		d.http = frontFirst{d.client.HTTP()}
 	}
+	order, voters := policy.Order(d.stub.Poll, d.stub.Credential.Serial, d.route.Stripe, len(d.urls)), int(d.route.Request.Spec().GetMaxVoters())
 	d.policy = policy.New(policy.Config{
 		Own:    d.route.OwnAmong(d.urls),
-		Order:  policy.Order(d.stub.Poll, d.stub.Credential.Serial, d.route.Stripe, len(d.urls)),
-		Closes: d.route.EarliestClose, Voters: int(d.route.Request.Spec().GetMaxVoters()),
+		Order:  policy.Prefer(order, slices.Index(d.urls, d.client.TakeOpener()), voters),
+		Closes: d.route.EarliestClose, Voters: voters,
 		RoundTrip: link.RoundTrip, Upload: link.Upload, ThinLink: link.IsThin(), Withheld: d.confirmed != nil,
 		Draw: 1 + rand.IntN(policy.Draws-1),
 	})

@@ -72,7 +72,7 @@ func (c *Core) Pause(who Voter, standing Standing, left time.Duration, gateways 
 // timeFor is that in which some voters should come back: faster than they have been served, or the pace could never
 // rise, but not before the unread requests are done with, or they would only be sent away again.
 func (c *Core) timeFor(voters int) time.Duration {
-	return max(time.Duration(float64(voters)/(aheadOfPace*c.pace.estimate(c.lag))*float64(time.Second)), c.lag)
+	return max(time.Duration(float64(voters)/(aheadOfPace*c.pace.estimate(c.lagInside))*float64(time.Second)), c.lagInside)
 }
 
 func (t Terms) usuallyTried(nowMs int64) int {

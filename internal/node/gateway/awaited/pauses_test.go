@@ -128,3 +128,13 @@ func TestAVoterWhoFindsTheMemoryFullIsInTheBeat(t *testing.T) {
 		s.until(0).says(0, test.givenUp)
 	}
 }
+
+func TestAWaitInTheLobbyHoldsASealAndLengthensNoPause(t *testing.T) {
+	s := usual(t).until(-6000)
+	before := s.timeFor(1)
+	s.SetLag(0)
+	s.SetLobbyWait(5 * time.Second)
+	s.want(s.timeFor(1) == before, "a voter who has a connection is back as soon as ever")
+	s.until(4000).says(1, 0)
+	s.until(5010).says(0, 0)
+}
