@@ -139,6 +139,7 @@ func newHTTPClient() *http.Client {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, 512
 	transport.DisableCompression = true
+	transport.TLSHandshakeTimeout = AttemptTimeout // as in a browser: to give up in a crowd is to lose one's place
 	return &http.Client{Transport: transport}
 }
 

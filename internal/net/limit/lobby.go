@@ -20,6 +20,9 @@ const (
 	fewInLobby = 4
 	// longestAtTheDoor keeps a flood from many addresses, or the next caller's own backlog, from shutting the lobby.
 	longestAtTheDoor = 20 * time.Millisecond
+	// Once the wait is over inOrderUpTo, lots are drawn. A line would grow until it was as long as callers'
+	// patience, which is 10 s or more, and each handshake would then go to one who was just giving up.
+	inOrderUpTo = 5 * time.Second
 )
 
 // ListenWithLobby is [ListenWith] for a server of TLS. A new connection first has a place in waiting, where it costs no
@@ -122,6 +125,9 @@ func (l *lobby) next() (c *Conn, waited time.Duration) {
 	defer l.mu.Unlock()
 	if len(l.guests) == 0 {
 		return nil, 0
+	}
+	if time.Since(l.arrivals.Front().Value.(guest).came) > inOrderUpTo {
+		l.order.draw()
 	}
 	c = l.order.pop().(*Conn)
 	came := l.arrivals.Remove(l.guests[c]).(guest).came

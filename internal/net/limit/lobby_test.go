@@ -95,6 +95,24 @@ func TestALobbysCallersTakeTurnsAndItsNewestHasEveryOther(t *testing.T) {
 	})
 }
 
+func TestALongWaitInALobbyFavoursNotThoseWhoAreAboutToGiveUp(t *testing.T) {
+	const callers = 90
+	runLobby(t, callers, func(t *testing.T, l *crowdedLobby) {
+		for caller := range callers {
+			l.dial(caller)
+		}
+		time.Sleep(2 * inOrderUpTo)
+		latest := 0
+		for range callers / 3 {
+			conn, _ := l.listener.Accept()
+			latest = max(latest, conn.(*Conn).Conn.(connFrom).from)
+		}
+		if latest < callers/3 {
+			t.Error("only the oldest were let in")
+		}
+	})
+}
+
 func TestALobbyThatIsFullOfDifferentCallersTurnsNobodyAway(t *testing.T) {
 	runLobby(t, 2, func(t *testing.T, l *crowdedLobby) {
 		ends := l.dial(1, 2, 3, 4, 5)

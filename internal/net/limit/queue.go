@@ -219,6 +219,15 @@ func (t *turns) pop() any {
 	return next.Value.(*turns).pop()
 }
 
+// draw brings a leaf to the front, by a random branch at each level.
+func (t *turns) draw() {
+	for _, branch := range t.branches {
+		t.order.MoveToFront(branch)
+		branch.Value.(*turns).draw()
+		return
+	}
+}
+
 // remove reports whether the leaf was still there.
 func (t *turns) remove(path ...any) bool {
 	if len(path) == 0 {
