@@ -41,6 +41,7 @@ before this repository and is not in it.
 | [members-at-the-boxes](members-at-the-boxes.md) | a member's way to its carrier and round it, early proofs, an operator's CPU time, and processors that fall short |
 | [gateways-in-edition-5](gateways-in-edition-5.md) | how gateways tell of a dead shard, a crowd and a voter who is too heavy |
 | [crowds-on-real-nodes](crowds-on-real-nodes.md) | why a connection waits only once, every run of a crowd, and what a ballot costs |
+| [the-lobby](the-lobby.md) | why handshakes wait outside, and the table of crowds at its real size |
 | [gateway-3](gateway-3.md) | who a gateway awaits, its one queue, and what overload still costs |
 | [members-of-version-3](members-of-version-3.md) | when a member opens, notes and prepares, and how it learns of a moved close |
 | [checking-work-at-a-box](checking-work-at-a-box.md) | what a box knows of its polls, when it says that it is behind, and what a dealing or a share costs it |

@@ -7,7 +7,7 @@ import { isLegal, leastAnswer } from "../module/crypto/question.js";
 import { sign, signOften } from "../module/crypto/signature.js";
 import { rehearsalsFor } from "../module/engine.js";
 import { Policy } from "../module/net/delivery/policy.js";
-import { orderOf, stripeOf } from "../module/net/order.js";
+import { orderOf, preferring, stripeOf } from "../module/net/order.js";
 import { multiply, pack, q, reduce, unpack, vector } from "../module/prover/field.js";
 import { makeBallot } from "../module/prover/vote.js";
 import { vectors, vectors3 } from "./vectors.js";
@@ -76,6 +76,11 @@ test("a ballot begins at the gateway that Go's does", () => {
     assert.equal(stripeOf({ timeMs, spec: { opensMs, closesMs } }), stripe);
     assert.equal(orderOf(poll, serial, stripe, gateways)[0], first);
   }
+});
+
+test("the gateway that has a connection is among the first two", () => {
+  assert.deepEqual(preferring([2, 0, 1, 3], 3), [2, 3, 0, 1]);
+  for (const connected of [2, 0, -1]) assert.deepEqual(preferring([2, 0, 1, 3], connected), [2, 0, 1, 3]);
 });
 
 test("the policy does what Go's does", () => {

@@ -23,6 +23,16 @@ export function orderOf(poll, serial, stripe, gateways) {
   return [first, ...others.sort((a, b) => mix(seed + a) - mix(seed + b))];
 }
 
+/**
+ * Gives second place to a gateway that has a connection, since in a crowd a new one would wait behind all others.
+ * It does not come first, because a whole poll's pages may be from that gateway.
+ * @type {(order: number[], connected: number) => number[]}
+ */
+export function preferring(order, connected) {
+  const [first, ...others] = order;
+  return others.includes(connected) ? [first, connected, ...others.filter((gateway) => gateway !== connected)] : order;
+}
+
 /** @param {number} x */
 function mix(x) {
   x = Math.imul(x ^ (x >>> 16), 0x85ebca6b);

@@ -4,8 +4,8 @@ import { stubOf, termsOf } from "../../crypto/ballot.js";
 import { asItsFault, asLoneWord, checked, isRetryable, provedRefusal, Refusal } from "../../refusal.js";
 import { drive } from "../drive.js";
 import { call, pause, sendBallot, within } from "../gateways.js";
-import { orderOf } from "../order.js";
-import { newDraw, Policy } from "./policy.js";
+import { orderOf, preferring } from "../order.js";
+import { largePoll, newDraw, Policy } from "./policy.js";
 import { Tickets } from "./tickets.js";
 
 /**
@@ -92,7 +92,8 @@ class Delivery {
     this.#network = network;
     this.#options = options;
     this.#urls = network.listing.urlsOf(route);
-    const order = orderOf(parcel.voter.poll, parcel.voter.serial, route.stripe, this.#urls.length);
+    const opener = Number(route.spec.maxVoters) > largePoll ? this.#urls.indexOf(network.link.opener ?? "") : -1;
+    const order = preferring(orderOf(parcel.voter.poll, parcel.voter.serial, route.stripe, this.#urls.length), opener);
     const own = order.filter((gateway) => route.own?.includes(this.#urls[gateway]));
     this.#policy = new Policy(order, { own, draw: newDraw(), closes: this.#closes(), voters: Number(route.spec.maxVoters ?? 0), roundTrip: network.link.roundTrip, upload: network.link.uploadOf(parcel.ballot?.length ?? 0), isWithheld: parcel.isWithheld || !parcel.ballot });
   }

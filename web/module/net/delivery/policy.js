@@ -21,7 +21,7 @@ const lostAfter = 4;
 /** Bounds the doubling of the time between stubs that get no answer. */
 const mostUnanswered = 7;
 /** The size from which voters ask for room first, near the close. That costs them a round trip. */
-const largePoll = 4096;
+export const largePoll = 4096;
 /** The time over which a crowd begins to hurry. It ends as the close comes near, so it takes none of that time. */
 const hurrySpreadMs = 4000;
 /** Bounds on a pause, which a liar may choose. */
