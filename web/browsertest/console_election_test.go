@@ -97,6 +97,10 @@ func TestASecretaryRunsAnElection(t *testing.T) {
 		}
 	})
 
+	o.click("#close-early")
+	o.await("dialog", "until these have enough votes")
+	o.click("#close")
+
 	// Four of each region vote, of whom the last votes otherwise.
 	var casting errgroup.Group
 	casting.SetLimit(8)

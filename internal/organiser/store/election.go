@@ -51,6 +51,9 @@ func (p *Poll) Admission() func(group string) bool {
 	}
 }
 
+// MayVoteAgain reports whether one who has voted can still need their link: for a change, or for an election's other contests.
+func (p *Poll) MayVoteAgain() bool { return p.IsElection || p.Job.Spec().GetChanges() > 0 }
+
 // Contests returns an election's by place, with nil for one that has no poll. A poll that got no key gives way to a later one.
 func (t Polls) Contests(election *Poll) ([]*Poll, error) {
 	rows, err := t.where("WHERE roll = ? AND record ->> 'part_of' = ? ORDER BY record ->> 'number'", election.rollID, election.ID)

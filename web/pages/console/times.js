@@ -1,8 +1,8 @@
 // When a poll opens, and moving its close.
 
-import { h, notice } from "../common/dom.js";
+import { h, notice, quoted } from "../common/dom.js";
 import { date, number } from "../explorer/format.js";
-import { api, Problem } from "./api.js";
+import { api, get, Problem } from "./api.js";
 import { button, closeDialog, dialog, editing, form, instantOf, live, localInput, readLocal, zone } from "./controls.js";
 
 /**
@@ -80,6 +80,17 @@ export function quorumLine({ quorum }) {
   return h("div.quorum", notice(quorum.met ? "good" : "warn", quorum.met ? "The quorum is met" : "The quorum is not met", figures));
 }
 
+/** Names those that stand in the way of an early close, or would decide nothing. @param {Status[]} contests */
+function shortContests(contests) {
+  const open = contests.filter(({ stage }) => stage === "open");
+  /** @type {(title: string, some: Status[]) => unknown} */
+  const warning = (title, some) => some.length > 0 && notice("warn", title, quoted(some.map((contest) => `“${contest.title}”`).join(", ")));
+  return [
+    warning("It cannot close early until these have enough votes for a result", open.filter(({ voted, min_ballots }) => voted < min_ballots)),
+    warning("These lack their quorum, and if you close now they will decide nothing", open.filter(({ quorum }) => quorum?.met === false)),
+  ];
+}
+
 /**
  * Its figures keep up with the votes until it is answered.
  * @type {(title: string, label: string, path: string, latest: () => Promise<Status>, everyMs?: number) => Promise<void>}
@@ -91,6 +102,7 @@ export async function closeVotingDialog(title, label, path, latest, everyMs) {
       h("p", `${number(poll.voted)} of ${number(poll.voters)} have voted on “${poll.title}”. It closes in three seconds, for good.`),
       quorumLine(poll),
       poll.quorum?.met === false && h("p", "If you close it now, it will decide nothing."),
+      poll.is_election && shortContests(await get(`${path}/contests`, undefined)),
     ];
   }, everyMs);
   await standing.refresh();
