@@ -56,6 +56,7 @@ func TestEveryCommandKeepsItsTimeoutWithTooFewSigners(t *testing.T) {
 		s.Run("handover sign roster/charter.json --key " + s.Network.Dir + "/replica-" + replica + "/keeper.key")
 	}
 	s.Run("results 1 --wait")
+	s.Run("export 1 --output first.zip")
 	s.Write("late.json", s.Run("checkpoint get --json"))
 	s.Network.Ledgers[2].Stop()
 
@@ -69,7 +70,7 @@ func TestEveryCommandKeepsItsTimeoutWithTooFewSigners(t *testing.T) {
 		"poll issue 2 --voters 1", "poll invite 3", "poll remind 4", "poll voters 5", "poll extend 2 --closes 4h", "poll close 2", "poll release 99",
 		"roll create members.csv", "roll add 6 members.csv", "roll remove 7 ann@example.org", "roll replace 8 ann@example.org", "roll update 9 members.csv", "roll invite 6", "roll voters 7",
 		"election quote election.yaml", "election create election.yaml --credentials again.csv", "election show 11", "election extend 11 --closes 2h", "election close 11", "election cancel 11",
-		"election results 11", "election release 11", "election export 11", "election audit 11",
+		"election results 11", "election release 11", "election export 11", "election audit 11", "election certificate first.zip",
 		"vote " + ended + " For", "vote " + ended + " Against", "vote " + open + " For --challenge --save-in again", "ballot check " + challenge[len(challenge)-1], "receipt get 1 " + s.Serial(0),
 		"checkpoint get", "checkpoint compare early.json late.json", "genesis fetch --genesis fetched.json",
 		"settings show", "settings propose other.json", "settings submit next.json",

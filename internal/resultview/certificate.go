@@ -7,6 +7,7 @@ import (
 	"io"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/display"
@@ -42,6 +43,8 @@ type Certified struct {
 	Ballots uint32 `json:"ballots"`
 	// Outcome has a line for each question, or says why there is no result.
 	Outcome []string `json:"outcome"`
+	// Brief is the same with no totals, for a page that has no room for them.
+	Brief []string `json:"brief,omitempty"`
 	// Warning says that voters may have been shut out.
 	Warning string `json:"warning,omitempty"`
 	// Archive is the SHA-256 of its file, in hex.
@@ -59,14 +62,14 @@ func Certify(result *observing.Result) Certified {
 		line.For = plan.DescribeElectorate(spec)
 	}
 	for _, q := range v.Questions {
-		text := strings.ReplaceAll(q.headline(), "\n", "; ") + q.certifiedTotals()
+		text := strings.ReplaceAll(q.headline(), "\n", "; ")
 		if q.Text != v.Title {
 			text = q.Text + " — " + text
 		}
-		line.Outcome = append(line.Outcome, text)
+		line.Outcome, line.Brief = append(line.Outcome, text+q.certifiedTotals()), append(line.Brief, text)
 	}
 	if note := v.QuorumNote(); note != "" {
-		line.Outcome = append(line.Outcome, strings.TrimSpace(note))
+		line.Outcome = append(line.Outcome, strings.TrimSpace(note)) // a headline says so itself if that was not met
 	}
 	if v.ShutOut != nil || v.Full {
 		line.Warning = "Some voters may have been shut out: see the report."
@@ -83,11 +86,16 @@ func (q QuestionResult) certifiedTotals() string {
 	return " (" + strings.ReplaceAll(optionLines(q.Options, func(o optionResult) string { return string(o.Total) }), "\n", ", ") + ")"
 }
 
-// WriteText writes it as HTML, for printing. Its type gets smaller as its lines get more, so that some 70 contests fit one page.
+// WriteText writes it as HTML, for printing. Its type gets smaller as its lines get more, so that some 60 contests fit one page.
 func (c Certificate) WriteText(w io.Writer) {
+	const lettersInALine = 45
 	var lines int
 	for _, contest := range c.Contests {
-		lines += len(contest.Outcome)
+		outcome := 0
+		for _, text := range contest.Outcome {
+			outcome += 1 + utf8.RuneCountInString(text+contest.Warning)/lettersInALine
+		}
+		lines += 1 + max(outcome, 1+utf8.RuneCountInString(contest.Title+contest.For)/lettersInALine)
 	}
 	page := template.Must(template.New("").Funcs(template.FuncMap{
 		"percent": func(c Certified) string {
@@ -95,9 +103,9 @@ func (c Certificate) WriteText(w io.Writer) {
 		},
 	}).Parse(certificateHTML))
 	size := "roomy"
-	if rows := lines + len(c.Contests); rows > 36 {
+	if lines > 42 {
 		size = "dense"
-	} else if rows > 14 {
+	} else if lines > 22 {
 		size = "close"
 	}
 	page.Execute(w, map[string]any{"C": c, "Size": size, "Closed": display.LocalTime(c.Closed)}) // it fails only if the writer does
