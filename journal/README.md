@@ -212,6 +212,9 @@ before this repository and is not in it.
 | [a-polls-life](a-polls-life.md) | moving a close once, and a meeting's result within five seconds |
 | [changing-a-roll](changing-a-roll.md) | changes of many writes, a lost register, and who a poll's voters were |
 | [one-core-for-rolls](one-core-for-rolls.md) | one planner for both kinds of roll, one owner of the SQL, and one way to pay |
+| [member-numbers](member-numbers.md) | who is who on a real roll, and what spreadsheets do to numbers |
+| [proxies](proxies.md) | a proxy as a replaced link, and how it ends |
+| [translations-and-pictures](translations-and-pictures.md) | translating by text and not by position, and shrinking photographs |
 | [standing-rolls](standing-rolls.md) | a roll in the organiser's store, stale copies, and ten million members |
 | [election-of-contests](election-of-contests.md) | launching many polls once, finding them again, one ballot for a member, and moves between constituencies |
 | [elections-in-the-console](elections-in-the-console.md) | an election as one row, paying once after a restore, the certificate, forecasts of withheld groups, and a lock in JavaScript |

@@ -11,6 +11,7 @@ import { isSignedBy } from "../module/crypto/signature.js";
 import { Evidence } from "../module/log/evidence.js";
 import { decode } from "../module/log/wire.js";
 import { defaultCommittees, defaultDecryptWindowMs } from "../module/organising/committee.js";
+import { detailsFor } from "../module/organising/details.js";
 import { minBallotsOf, spareOf, standingSpareOf, withSpare } from "../module/organising/room.js";
 import { linksOf } from "../module/organising/voters.js";
 import { outcomeOf } from "../module/outcome.js";
@@ -33,6 +34,11 @@ const methods = {
   committees({ CloseInMs, LatestInMs, Threshold, Present, Least }) {
     const plan = { closesMs: Date.now() + CloseInMs, latestCloseMs: Date.now() + LatestInMs, threshold: Threshold };
     return { Sizes: defaultCommittees(plan, Present, Least), WindowMs: defaultDecryptWindowMs(plan) };
+  },
+  details({ translations, picture, spec }) {
+    const options = spec.questions[0].options.map((text) => ({ text, description: `About ${text}`, picture: fromBase64(picture) }));
+    const questions = spec.questions.map((question) => ({ ...question, categories: [] }));
+    return detailsFor({ language: "en", translations, logo: fromBase64(picture), questions: [{ options }] }, { ...spec, questions }).attachment;
   },
   pause: voteInAPause,
   motion: (sides) => requestedQuestion({ kind: "motion", ...sides }).options,
