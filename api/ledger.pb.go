@@ -1633,8 +1633,11 @@ type WatchJobsRequest struct {
 	// With operator: in a rush, news of a total may wait for up to 2 s, while the job has no use for this
 	// member's share. A response's revision does not cover such news, so the watch cannot be resumed.
 	OnlyWhenNeeded bool `protobuf:"varint,11,opt,name=only_when_needed,json=onlyWhenNeeded,proto3" json:"only_when_needed,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With only_new_leaves: the indexes of milestones that earlier streams have proved, which count as this one's.
+	// An open job that has no others, or only a seal that awaits its total, first comes with no proof.
+	ProvedLeaves  []uint64 `protobuf:"varint,12,rep,packed,name=proved_leaves,json=provedLeaves,proto3" json:"proved_leaves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchJobsRequest) Reset() {
@@ -1742,6 +1745,13 @@ func (x *WatchJobsRequest) GetOnlyWhenNeeded() bool {
 		return x.OnlyWhenNeeded
 	}
 	return false
+}
+
+func (x *WatchJobsRequest) GetProvedLeaves() []uint64 {
+	if x != nil {
+		return x.ProvedLeaves
+	}
+	return nil
 }
 
 // A WatchPart is the jobs of one revision, up to an id. One entry can end thousands.
@@ -3305,7 +3315,7 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x10ListJobsResponse\x12'\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x13.quorumglass.v1.JobR\x04jobs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12*\n" +
-	"\x11complete_since_ms\x18\x03 \x01(\x03R\x0fcompleteSinceMs\"\x82\x03\n" +
+	"\x11complete_since_ms\x18\x03 \x01(\x03R\x0fcompleteSinceMs\"\xa7\x03\n" +
 	"\x10WatchJobsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\fR\boperator\x12%\n" +
@@ -3321,7 +3331,8 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"after_part\x18\t \x01(\v2\x19.quorumglass.v1.WatchPartR\tafterPart\x12&\n" +
 	"\x0fonly_new_leaves\x18\n" +
 	" \x01(\bR\ronlyNewLeaves\x12(\n" +
-	"\x10only_when_needed\x18\v \x01(\bR\x0eonlyWhenNeeded\"[\n" +
+	"\x10only_when_needed\x18\v \x01(\bR\x0eonlyWhenNeeded\x12#\n" +
+	"\rproved_leaves\x18\f \x03(\x04R\fprovedLeaves\"[\n" +
 	"\tWatchPart\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12\x19\n" +

@@ -132,7 +132,7 @@ func TestALeaverThatServesNothingElsePointsANodeOn(t *testing.T) {
 		watch := open(erawatch.Config{Genesis: w.founded, Ledgers: []string{"", "10.9.9.9:1", ""}})
 		first := watch.Present()
 		ledger := first.Ledger(w.options)
-		go ledger.Stand(ctx, new(api.WatchJobsRequest), nil)
+		go ledger.Stand(ctx, func() *api.WatchJobsRequest { return new(api.WatchJobsRequest) }, nil)
 		if first.AwaitEnd(ctx, ledger); !first.Ended() {
 			t.Fatal("it never asked")
 		}

@@ -56,7 +56,7 @@ func outliveTheLedger(t *testing.T, returning bool) {
 		c := (&Client{direct: true, returning: returning}).connect(network, servers, time.Second)
 		ctx, cancel := context.WithCancel(t.Context())
 		var watching, answered atomic.Int32
-		go c.Stand(ctx, new(api.WatchJobsRequest), func(*api.WatchJobsResponse, bool) error { watching.Add(1); return nil })
+		go c.Stand(ctx, func() *api.WatchJobsRequest { return new(api.WatchJobsRequest) }, func(*api.WatchJobsResponse, bool) error { watching.Add(1); return nil })
 		const callers = 5
 		for range callers {
 			go func() {
@@ -104,7 +104,7 @@ func returnsAtOnce(t *testing.T, shortest, longest time.Duration) {
 			c := (&Client{direct: true, returning: true}).connect(network, servers, time.Second)
 			ctx, cancel := context.WithCancel(t.Context())
 			var begun atomic.Bool
-			go c.Stand(ctx, new(api.WatchJobsRequest), func(*api.WatchJobsResponse, bool) error { begun.Store(true); return nil })
+			go c.Stand(ctx, func() *api.WatchJobsRequest { return new(api.WatchJobsRequest) }, func(*api.WatchJobsResponse, bool) error { begun.Store(true); return nil })
 			time.Sleep(outage)
 			replica.alive.Store(true)
 			time.Sleep(200 * time.Millisecond)
@@ -134,7 +134,7 @@ func (s *spoiler) WatchJobs(_ context.Context, request *api.WatchJobsRequest, st
 
 func TestAStandingWatchTakesNothingFromAnEarlierStream(t *testing.T) {
 	replica, errEnough, streams := new(spoiler), errors.New("enough"), 0
-	err := clientOf(t, replica).Stand(t.Context(), new(api.WatchJobsRequest), func(*api.WatchJobsResponse, bool) error {
+	err := clientOf(t, replica).Stand(t.Context(), func() *api.WatchJobsRequest { return new(api.WatchJobsRequest) }, func(*api.WatchJobsResponse, bool) error {
 		streams++
 		if streams == 2 {
 			return errEnough

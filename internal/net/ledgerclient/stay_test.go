@@ -70,7 +70,7 @@ func TestAStandingWatchLeavesOnlyForAReplicaThatDoesBetter(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second)
 			defer cancel()
 			var heard atomic.Bool
-			c.Stand(ctx, &api.WatchJobsRequest{KeepaliveMs: 2500}, func(*api.WatchJobsResponse, bool) error { heard.Store(true); return nil })
+			c.Stand(ctx, func() *api.WatchJobsRequest { return &api.WatchJobsRequest{KeepaliveMs: 2500} }, func(*api.WatchJobsResponse, bool) error { heard.Store(true); return nil })
 			if watches := script.watches.Load(); watches != test.watches || !heard.Load() {
 				t.Errorf("%s: %d streams, of which one spoke: %v", name, watches, heard.Load())
 			}
@@ -87,7 +87,7 @@ func TestAStandingWatchLeavesADoorThatNeverOpens(t *testing.T) {
 		c := (&Client{direct: true}).connect(network, []hedge.Server{liar, liar, liar}, time.Second)
 		ctx, cancel := context.WithTimeout(t.Context(), 2*longestDoubt)
 		defer cancel()
-		c.Stand(ctx, new(api.WatchJobsRequest), func(*api.WatchJobsResponse, bool) error { return nil })
+		c.Stand(ctx, func() *api.WatchJobsRequest { return new(api.WatchJobsRequest) }, func(*api.WatchJobsResponse, bool) error { return nil })
 		if watches := script.watches.Load(); watches != 2 {
 			t.Errorf("%d streams", watches)
 		}

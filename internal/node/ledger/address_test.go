@@ -95,7 +95,7 @@ func TestAWatchFollowsReplicasThatAllMove(t *testing.T) {
 	defer idle.Close()
 	var told atomic.Pointer[api.WatchJobsResponse]
 	var streams atomic.Int64
-	go idle.Stand(t.Context(), &api.WatchJobsRequest{KeepaliveMs: 200}, func(response *api.WatchJobsResponse, first bool) error {
+	go idle.Stand(t.Context(), func() *api.WatchJobsRequest { return &api.WatchJobsRequest{KeepaliveMs: 200} }, func(response *api.WatchJobsResponse, first bool) error {
 		if first {
 			streams.Add(1)
 		}

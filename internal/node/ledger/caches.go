@@ -7,6 +7,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/backlog"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/load"
+	"github.com/quorumglass/quorumglass/internal/sys/heappace"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
@@ -15,6 +16,9 @@ const (
 	// out for a job that has ended. Observers ask within moments of each other.
 	linger    = 30 * time.Second
 	trimEvery = time.Second
+
+	// An open job raises the heap's ceiling by about what it takes. Beside 20,000 the collector would else take a fifth of the processors.
+	heapPerJob, mostHeapForJobs = 52 << 10, 1 << 30
 
 	rushInterval = 500 * time.Millisecond
 )
@@ -27,6 +31,7 @@ func (n *node) trimCaches(ctx context.Context) {
 	defer n.shards.Close()
 	every(ctx, trimEvery, func() {
 		n.learnRoles()
+		heappace.Allow(uint64(min(n.state.Summary().OpenJobs*heapPerJob, mostHeapForJobs)))
 		n.verifier.DropIdle()
 		n.verifier.DropEnded(func(job uint64) bool { return n.state.Hub().Open(job).Job != nil }, linger)
 		n.blobs.DropIdle(linger)

@@ -1,14 +1,18 @@
 package operator
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 )
 
-// milestones has the leaves that one stream has proved of an operator's open jobs, so that each is sent and checked
-// once. It ends with its stream: a replica that has lost its history must restart, and so cannot join two logs' leaves.
+// maxNamedLeaves are those of some two thousand polls, and leave a request within what a replica takes.
+const maxNamedLeaves = 8000
+
+// milestones has the leaves that the watch has proved of an operator's open jobs, so that each is sent and checked
+// once. They are all of one log, since each stream begins only once the ledger has shown that it has kept the last one's.
 type milestones struct {
 	network  *evidence.Network
 	operator []byte
@@ -17,6 +21,24 @@ type milestones struct {
 
 func newMilestones(network *evidence.Network, operator []byte) *milestones {
 	return &milestones{network: network, operator: operator, byJob: map[uint64][]evidence.Event{}}
+}
+
+// leaves returns their indexes, or those of as many jobs as a request may name.
+func (m *milestones) leaves() (indexes []uint64) {
+	for _, events := range m.byJob {
+		if len(indexes)+len(events) > maxNamedLeaves {
+			break
+		}
+		for _, event := range events {
+			indexes = append(indexes, event.Index)
+		}
+	}
+	return indexes
+}
+
+// keepOnly forgets the jobs whose ends no stream has shown.
+func (m *milestones) keepOnly(seated map[uint64]bool) {
+	maps.DeleteFunc(m.byJob, func(id uint64, _ []evidence.Event) bool { return !seated[id] })
 }
 
 // add is [evidence.Network.Job] for a proof that may leave out the leaves that earlier ones had.

@@ -44,3 +44,50 @@ func TestAMembersStreamProvesEachLeafOnceOnlyIfAsked(t *testing.T) {
 		}
 	})
 }
+
+func TestANewStreamProvesOnlyWhatEarlierOnesHaveNot(t *testing.T) {
+	inEdition3(t, bubble.Config{}, 0, func(t *testing.T, r *rig) {
+		member, errShown := keyfile.Public(surely(r.Operators[0].Identity())), errors.New("shown")
+		// proofAt returns the leaves that come with the poll, once a new stream shows that it has reached a stage.
+		proofAt := func(stage api.Stage, had ...uint64) (leaves []uint64) {
+			request := &api.WatchJobsRequest{Operator: member, WithProof: true, Brief: true, OnlyNewLeaves: true, ProvedLeaves: had}
+			err := r.Ledger.Watch(r.Context(), request, func(response *api.WatchJobsResponse) error {
+				for _, update := range response.Updates {
+					for _, leaf := range update.Proof.GetLeaves() {
+						leaves = append(leaves, leaf.Index)
+					}
+					if update.Job.Stage >= stage {
+						return errShown
+					}
+				}
+				return nil
+			})
+			if !errors.Is(err, errShown) {
+				t.Fatal(err)
+			}
+			return leaves
+		}
+		poll := r.voted(time.Minute, nil)
+		keyed := proofAt(api.Stage_STAGE_VOTING)
+		if len(keyed) != 3 {
+			t.Fatalf("a poll with its key has leaves %v", keyed)
+		}
+		// The longest list that an operator sends, in a log of many years.
+		many := slices.Clone(keyed)
+		for leaf := uint64(1 << 41); len(many) < 8000; leaf-- {
+			many = append(many, leaf)
+		}
+		for _, test := range []struct{ had, want []uint64 }{
+			{many, nil},
+			{keyed[:2], keyed[2:]},
+			{[]uint64{keyed[2], keyed[0]}, keyed[1:]}, // as if a liar had left one out
+		} {
+			if got := proofAt(api.Stage_STAGE_VOTING, test.had...); !slices.Equal(got, test.want) {
+				t.Errorf("with %d leaves of %v it was proved %v, not %v", len(test.had), keyed, got, test.want)
+			}
+		}
+		if rest, all := proofAt(api.Stage_STAGE_COMPLETE, keyed...), poll.Result().Job.Leaves; !slices.Equal(rest, all[3:]) {
+			t.Errorf("after %v it was proved %v, of %v", keyed, rest, all)
+		}
+	})
+}

@@ -13,6 +13,7 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
@@ -32,6 +33,12 @@ const (
 	churnPeriod, churnShare = 2 * time.Second, 4
 )
 
+// allowed is what [Allow] was last given.
+var allowed atomic.Uint64
+
+// Allow raises the ceiling, for a process that holds more than that was chosen for. Each call takes the place of the last.
+func Allow(bytes uint64) { allowed.Store(bytes) }
+
 // Run paces the whole process until ctx ends, so that its heap stays under
 // ceiling bytes unless four fifths of that are live. It leaves the pace alone if
 // the environment has GOGC.
@@ -44,6 +51,7 @@ func Run(ctx context.Context, ceiling uint64) {
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	sleep.Every(ctx, interval, func(time.Duration) {
 		metrics.Read(heap)
+		p.allowed = allowed.Load()
 		p.noteAllocated(time.Now(), heap[1].Value.Uint64())
 		// Setting it stops the world, so only when it has changed.
 		if next := p.percent(time.Now(), heap[0].Value.Uint64()); next != percent {
@@ -55,6 +63,7 @@ func Run(ctx context.Context, ceiling uint64) {
 
 type pacer struct {
 	ceiling uint64
+	allowed uint64 // beyond the ceiling
 	goal    uint64
 	needed  time.Time // when the live heap last called for a goal this high
 	// churn is what was allocated in the last whole period. The present one began at since, with allocated in all.
@@ -71,7 +80,7 @@ func (p *pacer) noteAllocated(now time.Time, total uint64) {
 // percent is how far the heap may grow beyond what is live.
 func (p *pacer) percent(now time.Time, live uint64) int {
 	live = max(live, minLive)
-	usual := max(min(2*live, p.ceiling), min(live+p.churn, p.ceiling/churnShare))
+	usual := max(min(2*live, p.ceiling+p.allowed), min(live+p.churn, p.ceiling/churnShare))
 	if usual >= p.goal || now.Sub(p.needed) > keepWarm {
 		p.goal, p.needed = usual, now
 	}

@@ -42,3 +42,13 @@ func TestASmallHeapThatChurnsIsCollectedSeldom(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatIsAllowedBeyondTheCeilingGoesOnlyToALargeHeap(t *testing.T) {
+	const mb = 1 << 20
+	for live, want := range map[uint64]int{100 * mb: 100, 900 * mb: 100, 1600 * mb: 25} {
+		p := pacer{ceiling: 1000 * mb, allowed: 1000 * mb}
+		if got := p.percent(time.Unix(1e9, 0), live); got != want {
+			t.Errorf("with %d MB live the heap may grow by %d%%, not %d%%", live/mb, got, want)
+		}
+	}
+}

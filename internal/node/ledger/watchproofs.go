@@ -1,0 +1,68 @@
+package ledger
+
+// What a watch may leave out, since its reader has it already.
+
+import (
+	"slices"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// hasProved notes that a job is being sent, and reports whether its reader has the proof already.
+func (s *watchStream) hasProved(job *api.Job) bool {
+	proved := s.decrypting[job.Id] && job.Stage == api.Stage_STAGE_PUBLISHING
+	delete(s.decrypting, job.Id)
+	if s.request.Brief && job.Stage == api.Stage_STAGE_DECRYPTING {
+		s.decrypting[job.Id] = true
+	}
+	return s.provedBefore(job) || proved
+}
+
+func (s *watchStream) wantsOnlyNews() bool {
+	return s.request.OnlyNewLeaves && s.request.Brief && len(s.request.Operator) > 0
+}
+
+// provedBefore goes by what earlier streams have proved, when this one first sends a job. Thousands of members
+// change replicas together when one dies, and each would otherwise be proved all of its polls before any news.
+func (s *watchStream) provedBefore(job *api.Job) bool {
+	if _, sent := s.proved[job.Id]; sent || !s.wantsOnlyNews() {
+		return false
+	}
+	had := slices.IndexFunc(job.Leaves, func(leaf uint64) bool {
+		_, has := slices.BinarySearch(s.request.ProvedLeaves, leaf)
+		return !has
+	})
+	if had < 0 {
+		had = len(job.Leaves)
+	}
+	s.proved[job.Id] = had
+	if job.Stage == api.Stage_STAGE_VOTING && job.Sealed != nil {
+		had++ // a stream that had gone on would not have told of the seal either
+	}
+	return had >= len(job.Leaves) && !job.Stage.Final()
+}
+
+// newsIn spares a member the leaves that it has had, which are most of what it would decode at the close.
+func (s *watchStream) newsIn(job *api.Job, proof *api.LogProof) *api.LogProof {
+	if !s.wantsOnlyNews() {
+		return proof
+	}
+	had := min(s.proved[job.Id], len(proof.Leaves)-1)
+	if s.proved[job.Id] = len(proof.Leaves); job.Stage.Final() {
+		delete(s.proved, job.Id)
+	}
+	return &api.LogProof{Checkpoint: proof.Checkpoint, Leaves: proof.Leaves[had:]}
+}
+
+// withoutMilestones halves what each member must decode in a poll's busiest second.
+func withoutMilestones(job *api.Job) *api.Job {
+	brief := &api.Job{
+		Id: job.Id, Revision: job.Revision, Stage: job.Stage, DeadlineMs: job.DeadlineMs,
+		Shares: job.Shares, Turnout: job.Turnout, BatchesSigned: job.BatchesSigned,
+		Anchors: job.Anchors, Lost: job.Lost, Roll: job.Roll, Holds: job.Holds, Stored: job.Stored,
+	}
+	if job.Keyed == nil {
+		brief.Dealings = job.Dealings
+	}
+	return brief
+}
