@@ -18,8 +18,9 @@ import (
 func TestAChairCanEndEveryMotion(t *testing.T) {
 	o := newSmallOffice(t, devnet.Config{})
 	links := o.makeRoll(11)
-	o.await("#wording", "")
-	if evaluate[bool](o.tab, `["#wording", "#close"].forEach(id => document.querySelector(id).click()), !!document.querySelector("dialog")`) {
+	o.click("#wording")
+	o.await("dialog[open] #close", "")
+	if evaluate[bool](o.tab, `document.querySelector("#close").click(), !!document.querySelector("dialog")`) {
 		t.Error("a closed dialog stays in the page")
 	}
 	o.click("#wording")

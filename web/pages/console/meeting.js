@@ -150,7 +150,7 @@ function agendaCard(roll, polls) {
 /** @type {(poll: Status, i: number) => unknown} */
 function screenButton({ id, title, stage, in_meeting, is_election, shown }, i) {
   if (!may("run") || in_meeting || is_election || stage === "draft") return null;
-  return button(`screen-${i}`, ".slight", [shown ? "Take off the screen" : "Put on the screen", title], () => api(shown ? "DELETE" : "POST", `polls/${id}/screen`));
+  return [" ", button(`screen-${i}`, ".slight", [shown ? "Take off the screen" : "Put on the screen", title], () => api(shown ? "DELETE" : "POST", `polls/${id}/screen`))];
 }
 
 /** @type {(polls: Status[], readResult: ResultReader) => Promise<unknown>} */
@@ -162,7 +162,7 @@ async function votesCard(polls, readResult) {
     const { result: { questions: [question, ...more], quorum_met } } = await readResult(poll);
     return question.carried === undefined || more.length > 0 ? stagePill(poll) : h("strong", headlineOf(question, 1, quorum_met).lines[0]);
   };
-  const rows = await Promise.all(polls.filter((poll) => !isOnAgenda(poll) && !poll.part_of).map(async (poll, i) => [[link(poll), " ", screenButton(poll, i)], await verdict(poll)]));
+  const rows = await Promise.all(polls.filter((poll) => !isOnAgenda(poll) && !poll.part_of).map(async (poll, i) => [[link(poll), screenButton(poll, i)], await verdict(poll)]));
   /** @param {number} i */
   const cell = (i) => (/** @type {unknown[]} */ row) => row[i];
   return rows.length > 0 && card("Votes of this roll", null, table("Votes of this roll", [["Vote", cell(0)], ["Outcome", cell(1), ".end"]], rows, ""));
