@@ -32,6 +32,8 @@ Names go by the replica's key, so a handover by files drops a leaver's name by i
 
 `found alone` could not use that, since nobody need submit anything. It ends the network's name with a mark, which the id covers and 3.1 shows too. That is only the founder's honesty, so an unnamed network gets no odds either.
 
+The voting page first asked for the names, which made a seventh request where six are allowed. They now come inside the page, whose server is trusted for its code anyway.
+
 ## Who may be drawn
 
 My first plan only funded the parties. But a party with a billion coins could then register a million operators, take every seat, and read all ballots alone, while the quote said that it took three.
@@ -85,4 +87,4 @@ Five network namespaces with TLS and the standard profile, on three cores, by a 
 | A result with one party just lost | 28 s after the close |
 | Replacing it: three commands for the newcomer, one for each other | 15 s |
 
-A poll that was open through the loss and the handover completed, and so did one with a second party down afterwards. The commands of 3.1 read and audited a result there, audited the log, and made a poll when given `--committee`.
+A poll that was open through the loss and the handover completed, and so did one with a second party down afterwards. The commands of 3.1 read and audited a result there, audited the log, and made a poll when given `--committee`. That audit faults the log once an operator has named itself. The same run passed with `install.sh` and a user for each node, under a stand-in for `systemctl`.

@@ -15,6 +15,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
 // given is what a voting page is told. A gateway's has its key, and a static site's has the URLs of some gateways.
@@ -22,12 +24,14 @@ type given struct {
 	Gateways []string `json:"gateways,omitempty"`
 	Genesis  string   `json:"genesis"`
 	Key      string   `json:"key,omitempty"`
+	// Keepers come with the page, since a request for them would slow every voter's start.
+	Keepers genesis.Keepers `json:"keepers"`
 }
 
 // Site returns the voting page as files that any site can serve, from any folder.
-func Site(briefGenesis []byte, gateways []string) map[string][]byte {
+func Site(briefGenesis []byte, gateways []string, keepers genesis.Keepers) map[string][]byte {
 	files := voterFiles()
-	files["vote/index.html"] = votingPage(given{Gateways: gateways, Genesis: string(briefGenesis)})
+	files["vote/index.html"] = votingPage(given{Gateways: gateways, Genesis: string(briefGenesis), Keepers: keepers})
 	return files
 }
 
@@ -61,23 +65,23 @@ var ErrDiffers = errors.New("it is not this version's voting page for this netwo
 var givenInPage = regexp.MustCompile(`<script type="application/json" id="given">(.*?)</script>`)
 
 // CheckSite fetches the voting page of a gateway or a static site, and every file that it can load.
-// It returns how many there are, if each is this build's to the byte.
-func CheckSite(ctx context.Context, transport http.RoundTripper, site string, briefGenesis []byte) (files int, _ error) {
+// If each is this build's to the byte, it returns how many there are, and whom the page names as keepers.
+func CheckSite(ctx context.Context, transport http.RoundTripper, site string, briefGenesis []byte) (files int, named genesis.Keepers, _ error) {
 	address, err := url.Parse(strings.TrimRight(site, "/") + "/vote")
 	if err != nil {
-		return 0, err
+		return 0, named, err
 	}
 	served, address, err := fetch(ctx, transport, address, true)
 	if err != nil {
-		return 0, err
+		return 0, named, err
 	}
 	var g given
 	if found := givenInPage.FindSubmatch(served); found == nil || json.Unmarshal(found[1], &g) != nil {
-		return 0, fmt.Errorf("%w: %s is some other page", ErrDiffers, address)
+		return 0, named, fmt.Errorf("%w: %s is some other page", ErrDiffers, address)
 	} else if g.Genesis != string(briefGenesis) {
-		return 0, fmt.Errorf("%w: %s has another genesis", ErrDiffers, address)
+		return 0, named, fmt.Errorf("%w: %s has another genesis", ErrDiffers, address)
 	} else if !bytes.Equal(served, votingPage(g)) {
-		return 0, fmt.Errorf("%w: %s has been changed, or is of another version", ErrDiffers, address)
+		return 0, named, fmt.Errorf("%w: %s has been changed, or is of another version", ErrDiffers, address)
 	}
 	root, wanted := "/", voterFiles()
 	if g.Gateways != nil {
@@ -86,12 +90,12 @@ func CheckSite(ctx context.Context, transport http.RoundTripper, site string, br
 	for _, name := range slices.Sorted(maps.Keys(wanted)) {
 		served, from, err := fetch(ctx, transport, address.ResolveReference(&url.URL{Path: root + name}), false)
 		if err != nil {
-			return 0, err
+			return 0, named, err
 		} else if !bytes.Equal(served, wanted[name]) {
-			return 0, fmt.Errorf("%w: %s has been changed", ErrDiffers, from)
+			return 0, named, fmt.Errorf("%w: %s has been changed", ErrDiffers, from)
 		}
 	}
-	return len(wanted) + 1, nil
+	return len(wanted) + 1, g.Keepers, nil
 }
 
 // fetch follows no redirect but a folder's to its name with a slash. After any other, a browser would load files from where nobody has looked.

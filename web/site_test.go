@@ -7,13 +7,15 @@ import (
 	"strings"
 	"testing"
 	"testing/fstest"
+
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
 func TestCheckSite(t *testing.T) {
 	brief, scripts := []byte(`{"name":"ours"}`), strings.TrimPrefix(static().folder, "/")
 	serving := func(name, old, changed string) http.Handler {
 		files := fstest.MapFS{}
-		for path, data := range Site(brief, []string{"https://gateway.example"}) {
+		for path, data := range Site(brief, []string{"https://gateway.example"}, genesis.Keepers{Names: []string{"A <b>"}}) {
 			if path == name {
 				data = []byte(strings.Replace(string(data), old, changed, 1))
 			}
@@ -27,9 +29,9 @@ func TestCheckSite(t *testing.T) {
 		folder  string
 		differs bool
 	}{
-		"a gateway":         {Handler(brief, []byte{1}), "", false},
+		"a gateway":         {Handler(brief, []byte{1}, nobody), "", false},
 		"a static site":     {sound, "/ballots/", false},
-		"another network":   {Handler([]byte(`{"name":"theirs"}`), []byte{1}), "", true},
+		"another network":   {Handler([]byte(`{"name":"theirs"}`), []byte{1}, nobody), "", true},
 		"no page":           {sound, "/other", true},
 		"an added script":   {serving("vote/index.html", "<body>", "<body><script src=x.js></script>"), "/ballots", true},
 		"more given":        {serving("vote/index.html", `{"gateways"`, `{"preview":{},"gateways"`), "/ballots", true},
@@ -44,9 +46,21 @@ func TestCheckSite(t *testing.T) {
 		}), "/ballots", true},
 	} {
 		server := httptest.NewServer(c.site)
-		files, err := CheckSite(t.Context(), server.Client().Transport, server.URL+c.folder, brief)
+		files, _, err := CheckSite(t.Context(), server.Client().Transport, server.URL+c.folder, brief)
 		if server.Close(); errors.Is(err, ErrDiffers) != c.differs || (!c.differs && (err != nil || files < 3)) {
 			t.Errorf("%s: %d files, %v", name, files, err)
+		}
+	}
+}
+
+func nobody() genesis.Keepers { return genesis.Keepers{} }
+
+func TestAGatewaysPageFollowsTheNames(t *testing.T) {
+	var now genesis.Keepers
+	handler := Handler([]byte("{}"), nil, func() genesis.Keepers { return now })
+	for _, name := range []string{"North Dairy", "East Farm"} {
+		if now.Names = []string{name}; !strings.Contains(get(handler, "/vote", nil).Body.String(), name) {
+			t.Errorf("the page does not name %s", name)
 		}
 	}
 }

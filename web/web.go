@@ -19,10 +19,13 @@ import (
 	"net/http"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
 //go:embed built pages/*/index.html pages/words/*.json pages/common/icon.svg
@@ -36,13 +39,25 @@ const StaticPath = "/static/"
 const securityPolicy = "default-src 'none'; script-src 'self'; worker-src 'self'; connect-src *; img-src data:; " +
 	"base-uri 'none'; form-action 'none'; require-trusted-types-for 'script'; trusted-types quorumglass-worker"
 
-// Handler serves the pages of a network, given its genesis without the accounts, and
-// the key of the gateway that serves them. It prepares no file until one is asked for.
-func Handler(briefGenesis, key []byte) http.Handler {
+// Handler serves the pages of a network, given its genesis without the accounts, the
+// key of the gateway that serves them, and who keeps it now. It prepares no file until one is asked for.
+func Handler(briefGenesis, key []byte, keepers func() genesis.Keepers) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+StaticPath, Static())
-	told := given{Genesis: string(briefGenesis), Key: hex.EncodeToString(key)}
-	vote := lazily(func() *file { return page("vote", "'none'", told) })
+	type prepared struct {
+		keepers genesis.Keepers
+		serve   http.HandlerFunc
+	}
+	var latest atomic.Pointer[prepared]
+	vote := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		now, p := keepers(), latest.Load()
+		if p == nil || p.keepers.Unnamed != now.Unnamed || !slices.Equal(p.keepers.Names, now.Names) {
+			told := given{Genesis: string(briefGenesis), Key: hex.EncodeToString(key), Keepers: now}
+			p = &prepared{now, lazily(func() *file { return page("vote", "'none'", told) })}
+			latest.Store(p)
+		}
+		p.serve(w, r)
+	})
 	mux.Handle("GET /vote", vote)
 	explorer := lazily(func() *file { return page("explorer", "'none'", nil) })
 	for _, pattern := range []string{"/{$}", "/polls/{id}", "/results/{id}", "/operators", "/operators/{identity}", "/network"} {

@@ -25,7 +25,7 @@ func get(handler http.Handler, target string, header http.Header) *httptest.Resp
 }
 
 func TestEncodingsAndCaching(t *testing.T) {
-	handler, folder := Handler([]byte("{}"), nil), static().folder
+	handler, folder := Handler([]byte("{}"), nil, nobody), static().folder
 	for target, caching := range map[string]string{
 		"/vote": "no-cache", "/": "no-cache", folder + "vote.js": "immutable", folder + "worker.js": "immutable", folder + "ar.json": "immutable",
 	} {
@@ -54,7 +54,7 @@ func TestEncodingsAndCaching(t *testing.T) {
 }
 
 func TestMangledAddresses(t *testing.T) {
-	handler := Handler([]byte("{}"), nil)
+	handler := Handler([]byte("{}"), nil, nobody)
 	page := get(handler, "/vote", nil).Body.String()
 	for _, target := range []string{"/vote/", "/vote%23qg3secret", "/vote/%23qg3secret&name=A%2FB", "/vote%2523qg3secret"} {
 		if response := get(handler, target, nil); response.Body.String() != page || response.Header().Get("Location") != "" {
@@ -71,7 +71,7 @@ func TestGivenDataCannotBecomeMarkup(t *testing.T) {
 	preview := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ServePreview(w, r, &api.JobSpec{Title: markup}, &api.Details{Options: []*api.Details_Option{{Description: markup}}})
 	})
-	for _, handler := range []http.Handler{Handler([]byte(markup), nil), preview} {
+	for _, handler := range []http.Handler{Handler([]byte(markup), nil, nobody), preview} {
 		if body := get(handler, "/vote", nil).Body.String(); strings.Contains(body, "<img>") || !strings.Contains(body, `\u003cimg`) {
 			t.Errorf("got %s", body)
 		}

@@ -32,7 +32,7 @@ func PagesCommand() *cobra.Command {
 		Long: `Write the voting page as static files. Voters who get it from your site need trust no
 gateway for its code. Give the site's URL as --link-to when you issue or send links.
 
-Export it again after an upgrade, and when the gateways have changed.`,
+Export it again after an upgrade, and when the keepers or the gateways have changed.`,
 		Args: cobra.ExactArgs(1),
 	}, exportPages)
 	check := command.User(&cobra.Command{
@@ -58,7 +58,7 @@ func exportPages(ctx context.Context, s *command.Session, c *client.Client, args
 	if len(gateways) == 0 {
 		return command.Usagef("the network's settings list no gateway")
 	}
-	files := web.Site(c.Genesis().Brief(), gateways)
+	files := web.Site(c.Genesis().Brief(), gateways, c.Evidence().Era().Network.KeepersUnder(settings.Settings))
 	for name, data := range files {
 		path := filepath.Join(args[0], filepath.FromSlash(name))
 		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, data, 0o644)); err != nil {
@@ -80,11 +80,11 @@ func checkPages(ctx context.Context, s *command.Session, args []string) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
-	files, err := web.CheckSite(ctx, http.DefaultTransport, site, g.Brief())
+	files, named, err := web.CheckSite(ctx, http.DefaultTransport, site, g.Brief())
 	if errors.Is(err, web.ErrDiffers) {
 		return command.CheckError{Err: err}
 	} else if err != nil {
 		return err
 	}
-	return s.Print(pagesView{files, fmt.Sprintf("%s served this version's voting page for this network: all %d files match.", site, files)})
+	return s.Print(pagesView{files, fmt.Sprintf("%s served this version's voting page for this network: all %d files match.\nIt gives the keepers' names as %q, which \"settings show\" can confirm.", site, files, named.Names)})
 }

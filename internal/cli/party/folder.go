@@ -195,7 +195,7 @@ func (s site) writeFiles(f folder) error {
 		if strings.HasPrefix(name, gateway+"/") {
 			perm = 0o600
 		}
-		if err := cmp.Or(durable.MkdirAll(filepath.Dir(f.path(name))), durable.WriteFile(f.path(name), []byte(text), perm)); err != nil {
+		if err := cmp.Or(os.MkdirAll(filepath.Dir(f.path(name)), 0o755), durable.WriteFile(f.path(name), []byte(text), perm)); err != nil {
 			return err
 		}
 	}

@@ -53,7 +53,7 @@ func (g *gateway) handler(serving context.Context) http.Handler {
 	mux.Handle("HEAD "+rpc.CastPath, l.crossOrigin(l.knocks, limit.Route{Serve: g.path.AnswerKnock}))
 	call("POST "+casting.DroppedPath, limit.Route{MaxBody: maxWrite, Serve: g.path.HearOfDrop})
 	call(rpc.CastPath, limit.Route{Serve: refuseMethod})
-	mux.Handle("/", l.charge(l.pages, limit.Route{Serve: limit.Bodiless(web.Handler(g.genesis.Brief(), g.key))}))
+	mux.Handle("/", l.charge(l.pages, limit.Route{Serve: limit.Bodiless(web.Handler(g.genesis.Brief(), g.key, g.path.Keepers))}))
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Strict-Transport-Security", "max-age=31536000") // browsers heed it only over HTTPS

@@ -3,14 +3,12 @@
 
 import { digits, fill, h, notice, patch, quoted } from "../common/dom.js";
 import { languages, nameOfLanguage, preferredLanguage, say, speak } from "../common/say.js";
+import { given } from "./site.js";
 import { chosenLanguage, rememberLanguage } from "./storage.js";
 
 const main = document.querySelector("main");
 
 let network;
-let keepers;
-let hasAskedForKeepers = false;
-const keepersWaitMs = 5000;
 let present;
 /** A screen that hides the present one until it is answered, and whether it is on view. */
 let covering;
@@ -64,28 +62,20 @@ function drawFrame() {
   fill(document.querySelector("footer"),
     network?.profile === "toy" && notice("warn", say("frame.toy"), say("frame.toy.text")),
     lang !== "en" && h("p", say("frame.unchecked")),
-    keepers && h("p", { id: "keepers" }, sayKeepers(keepers)),
+    given.keepers && h("p", { id: "keepers" }, sayKeepers(given.keepers)),
     network && h("details", h("summary", say("frame.network"), ": ", quoted(network.name)), digits(network.id)),
   );
 }
 
-function sayKeepers({ names, unnamed, foundedAlone }) {
+function sayKeepers({ names, unnamed, founded_alone: foundedAlone }) {
   if (foundedAlone) return say("frame.alone");
   return [names.length > 0 && [say("frame.keptBy"), " ", names.map((name, i) => [i > 0 && " · ", quoted(name)]), " "], unnamed > 0 && say("frame.unnamed")];
-}
-
-/** Asks once, and only when the poll is on view, so that it never holds a voter up. */
-async function learnKeepers() {
-  hasAskedForKeepers = true;
-  keepers = await network.keepers({ signal: AbortSignal.timeout(keepersWaitMs) }).catch(() => undefined);
-  if (keepers) document.querySelector("footer > details")?.before(h("p", { id: "keepers" }, sayKeepers(keepers)));
 }
 
 /** Replaces the screen with screen(), which is [{above, heading, lead}, ...contents]. */
 export function show(name, screen) {
   if (name === "unreachable" && present?.name === name) return;
   present = { name, screen };
-  if (network && !hasAskedForKeepers && name !== "unreachable") learnKeepers();
   if (!isWaitingForWords && !(isCovered && mayCover())) draw();
 }
 

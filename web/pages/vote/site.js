@@ -1,6 +1,6 @@
 // Where the page is served from: a gateway, or a static site that names some.
 
-/** The page brings the genesis, which saves a request. @type {{genesis: string, key?: string, gateways?: string[], preview?: any, details?: any}} */
+/** The page brings the genesis, which saves a request. @type {{genesis: string, key?: string, gateways?: string[], keepers?: any, preview?: any, details?: any}} */
 export const given = JSON.parse(document.getElementById("given")?.textContent ?? "{}");
 
 /** A static site may have the page in any folder. */

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
@@ -49,6 +50,9 @@ func (p *Path) Agenda(ctx context.Context, request *api.GetAgendaRequest) (*api.
 
 // Settings returns the proof of the latest that the gateway has read.
 func (p *Path) Settings() (*api.LogProof, error) { return p.polls.settingsProof(), p.Ready() }
+
+// Keepers returns those whom the latest settings name.
+func (p *Path) Keepers() genesis.Keepers { return p.env.Genesis.KeepersUnder(p.polls.latest()) }
 
 // HasCopy reports whether [Path.OpenPoll] can satisfy every voter without the ledger.
 func (p *Path) HasCopy(id uint64) bool {
