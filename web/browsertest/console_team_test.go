@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 )
@@ -70,7 +71,7 @@ func (s *team) signInAt(b *browser, name, hash string) *tab {
 func (s *team) admit(name, role, hash string) *tab {
 	s.visit("#/team")
 	s.fill("team-name", name+"@example.org", "team-role", role)
-	s.click("#give-role")
+	s.press("#give-role", kb.Enter) // the last one's news may lie over it
 	s.await("#team", name+"@example.org")
 	page := s.signInAt(s.browser.incognito(s.t, ""), name, hash)
 	page.await("#me", name)

@@ -1,7 +1,7 @@
 // Saves a draft as it is typed: one request at a time, and always the latest.
 
 import { h } from "../common/dom.js";
-import { Problem } from "./api.js";
+import { Conflict, Problem } from "./api.js";
 import { button, go, report } from "./controls.js";
 
 const retryMs = 3000;
@@ -30,6 +30,7 @@ async function drain() {
       if (!shownDraft() || draft === shownDraft()) complaints.set(draft, complain(error, draft));
       // Unless a later change has taken its place, this one is tried again.
       if (!wanted.has(draft)) failed.set(draft, work);
+      if (error instanceof Conflict) continue; // which waits for the person
       setTimeout(() => failed.get(draft) === work && saveSoon(work, draft), retryMs);
     }
   }
