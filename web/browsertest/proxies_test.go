@@ -1,6 +1,7 @@
 package browsertest
 
 import (
+	"fmt"
 	"image/png"
 	"os"
 	"path/filepath"
@@ -129,4 +130,58 @@ func TestARealRollInTwoLanguagesWithProxies(t *testing.T) {
 	o.visit("#/poll/" + roll + "/proxies")
 	o.click("#end-proxies", "#confirm")
 	o.await("main", "Nobody has given a proxy")
+}
+
+func TestAHolderCastsAGiversOwnContestsInTheirLanguage(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the console is a process of its own, where the race detector does not look")
+	}
+	o := newSmallOffice(t, devnet.Config{})
+	o.visit("#/")
+	o.click("#new-roll")
+	o.await("h1", "Untitled roll")
+	o.click("#more")
+	o.fill("poll-title", "The union", "poll-committee", "3")
+	o.click("#tab-import")
+	o.upload("file", o.file("members.csv", []byte("name,email,group\nAnn,ann@example.org,North\nBo,bo@example.org,South\nCy,cy@example.org,North\nDi,di@example.org,South\n")))
+	o.await("#import", "Next: launch")
+	o.launchAsItIs()
+	o.click("#tab-proxies", "#new-proxy")
+	o.fill("proxy-ends", time.Now().Add(48*time.Hour).Format("2006-01-02T15:04"), "proxy-giver", "bo@example.org", "proxy-holder", "ann@example.org")
+	o.click("#give-proxy")
+	o.await("#outcome", "The proxy is given")
+	o.click("#tab-invitations")
+	links := o.savedLinks()
+
+	o.click("#tab-meeting", "#new-election-on-roll", "#add-contest", "#more")
+	o.fill("poll-title", "Elections", "poll-min_ballots", "1", "c0-title", "President", "c0-q0-options", "Ada\nBram")
+	o.click("#add-each-0")
+	o.fill("c1-q0-options", "Chen\nDara")
+	o.click("#c2")
+	o.fill("c2-q0-options", "Eve\nFinn")
+	o.click("#languages")
+	o.fill("language-other", "fr")
+	o.click("#add-language", "#translate-fr")
+	o.await("#phrase-1", "")
+	for own, other := range map[string]string{"Elections": "Élections", "President": "Présidence", "Seat for South": "Siège du Sud"} {
+		o.fill(evaluate[string](o.tab, fmt.Sprintf(`[...document.querySelectorAll("dialog input")].find((field) => field.labels[0].querySelector("bdi").textContent === %q).id`, own)), other)
+	}
+	o.click("#translated")
+	o.launchAsItIs()
+
+	holder := o.browser.incognito(t, "").open(t, phone, "about:blank")
+	holder.prefer("fr")
+	holder.do(chromedp.Navigate(links[0]))
+	holder.await("h1", "Élections")
+	holder.wantTexts("#c1-q0 .option", "Chen", "Dara")
+	holder.wantTexts("#c3-q0 .option", "Eve", "Finn")
+	wantAll(t, holder.text("main"), "Présidence", "Seat for North", "Siège du Sud", "Procuration de Bo")
+	holder.click(input("c0-q0", 0), input("c1-q0", 1), input("c2-q0", 1), input("c3-q0", 0))
+	holder.inspect("holder-election")
+	holder.encrypt()
+	holder.wantTexts("dl.answers dd", "Ada", "Dara", "Bram", "Eve")
+	holder.cast()
+	holder.awaitScreen("counted")
+	o.click("#tab-turnout")
+	o.await(".tiles", "2 of 4")
 }
