@@ -68,7 +68,7 @@ func TestEveryCommandKeepsItsTimeoutWithTooFewSigners(t *testing.T) {
 		"results 1", "results 2", "audit 1", "audit 1 --quick", "audit log", "export 1", "odds", "balance", "transfer " + account[:64] + " 1",
 		clitest.CreatePoll, clitest.CreatePoll + "--quote", "poll draft copy.yaml --copy 1", "poll show 2", "poll list", "poll cancel 3", "poll watch 99",
 		"poll issue 2 --voters 1", "poll invite 3", "poll remind 4", "poll voters 5", "poll extend 2 --closes 4h", "poll close 2", "poll release 99",
-		"roll create members.csv", "roll add 6 members.csv", "roll remove 7 ann@example.org", "roll replace 8 ann@example.org", "roll update 9 members.csv", "roll invite 6", "roll voters 7",
+		"roll create members.csv", "roll add 6 members.csv", "roll remove 7 ann@example.org", "roll replace 8 ann@example.org", "roll update 9 members.csv", "roll invite 6", "roll voters 7", "roll proxy 9 ann@example.org bob@example.org",
 		"election quote election.yaml", "election create election.yaml --credentials again.csv", "election show 11", "election extend 11 --closes 2h", "election close 11", "election cancel 11",
 		"election results 11", "election release 11", "election export 11", "election audit 11", "election certificate first.zip",
 		"vote " + ended + " For", "vote " + ended + " Against", "vote " + open + " For --challenge --save-in again", "ballot check " + challenge[len(challenge)-1], "receipt get 1 " + s.Serial(0),
