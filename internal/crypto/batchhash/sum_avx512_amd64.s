@@ -13,6 +13,7 @@
 #define ZIP_LOWER Z27
 #define ZIP_UPPER Z28
 #define BYTE_SWAP Z29
+#define OLD_D     Z30
 
 // Truth tables for VPTERNLOGD.
 #define XOR3     $0x96
@@ -33,14 +34,17 @@
 	VPADDD     T0, sum, sum
 
 // ROUND uses round constant i from R8. It leaves the new a in h and the new e in
-// d, and the next round names the registers accordingly.
+// d, and the next round names the registers accordingly. The new a is worked out from the
+// new e. That is one more addition, but each waits for only three instructions since its last.
 #define ROUND(a, b, c, d, e, f, g, h, w, i) \
-	VPADDD.BCST (4*i)(R8), w, T0       \
-	VPADDD      T0, h, h               \
-	ADD_LOGIC(CHOOSE, e, f, g, h)      \
-	ADD_SIGMA(e, 6, 11, VPRORD, 25, h) \
-	VPADDD      h, d, d                \
-	ADD_LOGIC(MAJORITY, a, b, c, h)    \
+	VPADDD.BCST (4*i)(R8), w, T0         \
+	VPADDD      T0, h, h                 \
+	VMOVDQA32   d, OLD_D                 \
+	VPADDD      h, d, d                  \
+	ADD_LOGIC(CHOOSE, e, f, g, d)        \
+	ADD_SIGMA(e, 6, 11, VPRORD, 25, d)   \
+	VPSUBD      OLD_D, d, h              \
+	ADD_LOGIC(MAJORITY, a, b, c, h)      \
 	ADD_SIGMA(a, 2, 13, VPRORD, 22, h)
 
 // SCHEDULE replaces a word with the one sixteen on, given those 1, 9 and 14 on.
@@ -48,6 +52,27 @@
 	VPADDD w9, w, w                    \
 	ADD_SIGMA(w1, 7, 18, VPSRLD, 3, w) \
 	ADD_SIGMA(w14, 17, 19, VPSRLD, 10, w)
+
+// SIXTEEN_ROUNDS follows each with next, which may replace the word that it has used.
+#define SIXTEEN_ROUNDS(next) \
+	ROUND(Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z8, 0); next(Z8, Z9, Z17, Z22) \
+	ROUND(Z7, Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z9, 1); next(Z9, Z10, Z18, Z23) \
+	ROUND(Z6, Z7, Z0, Z1, Z2, Z3, Z4, Z5, Z10, 2); next(Z10, Z11, Z19, Z8) \
+	ROUND(Z5, Z6, Z7, Z0, Z1, Z2, Z3, Z4, Z11, 3); next(Z11, Z12, Z20, Z9) \
+	ROUND(Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z3, Z12, 4); next(Z12, Z13, Z21, Z10) \
+	ROUND(Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z13, 5); next(Z13, Z14, Z22, Z11) \
+	ROUND(Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z14, 6); next(Z14, Z15, Z23, Z12) \
+	ROUND(Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z15, 7); next(Z15, Z16, Z8, Z13) \
+	ROUND(Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z16, 8); next(Z16, Z17, Z9, Z14) \
+	ROUND(Z7, Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z17, 9); next(Z17, Z18, Z10, Z15) \
+	ROUND(Z6, Z7, Z0, Z1, Z2, Z3, Z4, Z5, Z18, 10); next(Z18, Z19, Z11, Z16) \
+	ROUND(Z5, Z6, Z7, Z0, Z1, Z2, Z3, Z4, Z19, 11); next(Z19, Z20, Z12, Z17) \
+	ROUND(Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z3, Z20, 12); next(Z20, Z21, Z13, Z18) \
+	ROUND(Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z21, 13); next(Z21, Z22, Z14, Z19) \
+	ROUND(Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z22, 14); next(Z22, Z23, Z15, Z20) \
+	ROUND(Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z23, 15); next(Z23, Z8, Z16, Z21)
+
+#define NOTHING(w, w1, w9, w14)
 
 // ZIP interleaves the lanes of x and y. Zipping registers 8 apart, then 4, 2 and
 // 1, moves the bits of the register number one by one into the lane number,
@@ -119,48 +144,15 @@ transpose:
 
 rounds:
 	LEAQ tables_roundConstants(BX), R8
-	MOVL $4, R9
+	MOVL $3, R9
 
-sixteenRounds:
-	ROUND(Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z8, 0)
-	ROUND(Z7, Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z9, 1)
-	ROUND(Z6, Z7, Z0, Z1, Z2, Z3, Z4, Z5, Z10, 2)
-	ROUND(Z5, Z6, Z7, Z0, Z1, Z2, Z3, Z4, Z11, 3)
-	ROUND(Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z3, Z12, 4)
-	ROUND(Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z13, 5)
-	ROUND(Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z14, 6)
-	ROUND(Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z15, 7)
-	ROUND(Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z16, 8)
-	ROUND(Z7, Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z17, 9)
-	ROUND(Z6, Z7, Z0, Z1, Z2, Z3, Z4, Z5, Z18, 10)
-	ROUND(Z5, Z6, Z7, Z0, Z1, Z2, Z3, Z4, Z19, 11)
-	ROUND(Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z3, Z20, 12)
-	ROUND(Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z21, 13)
-	ROUND(Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z22, 14)
-	ROUND(Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z23, 15)
-	DECL R9
-	JZ   blockDone
-
-	SCHEDULE(Z8, Z9, Z17, Z22)
-	SCHEDULE(Z9, Z10, Z18, Z23)
-	SCHEDULE(Z10, Z11, Z19, Z8)
-	SCHEDULE(Z11, Z12, Z20, Z9)
-	SCHEDULE(Z12, Z13, Z21, Z10)
-	SCHEDULE(Z13, Z14, Z22, Z11)
-	SCHEDULE(Z14, Z15, Z23, Z12)
-	SCHEDULE(Z15, Z16, Z8, Z13)
-	SCHEDULE(Z16, Z17, Z9, Z14)
-	SCHEDULE(Z17, Z18, Z10, Z15)
-	SCHEDULE(Z18, Z19, Z11, Z16)
-	SCHEDULE(Z19, Z20, Z12, Z17)
-	SCHEDULE(Z20, Z21, Z13, Z18)
-	SCHEDULE(Z21, Z22, Z14, Z19)
-	SCHEDULE(Z22, Z23, Z15, Z20)
-	SCHEDULE(Z23, Z8, Z16, Z21)
+scheduling:
+	SIXTEEN_ROUNDS(SCHEDULE)
 	ADDQ $64, R8
-	JMP  sixteenRounds
+	DECL R9
+	JNZ  scheduling
+	SIXTEEN_ROUNDS(NOTHING)
 
-blockDone:
 	EACH_OF_STATE(ADD_SAVED)
 	DECQ CX
 	JNZ  block
