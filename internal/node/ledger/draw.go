@@ -21,6 +21,8 @@ const (
 	// drawRetry is how often parts are repeated, and how soon a new leader, or one
 	// whose draw failed, looks for undrawn jobs.
 	drawRetry = 100 * time.Millisecond
+	// For each partsPerRetry, up to mostUnrepeated, one more retry passes between repeats.
+	partsPerRetry, mostUnrepeated = 16, 4
 	// A look at the line of undrawn jobs takes about a microsecond for each, and every entry calls for one. So
 	// once there are more than shortLine, looks are spaced by perUndrawn for each, and a request's cost stays the same.
 	shortLine, perUndrawn = 64, 20 * time.Microsecond
@@ -53,6 +55,8 @@ type drawer struct {
 	// pacers has one for each shard, so that keys are made faster with more of them.
 	pacers   map[uint32]*backlog.Pacer
 	nextLook time.Time
+	// unrepeated counts the retries since parts were last repeated.
+	unrepeated int
 
 	proposing sync.Map // of the ids under way
 	proposals sync.WaitGroup
@@ -86,7 +90,7 @@ func (n *node) draw(ctx context.Context) {
 		case heard := <-n.parts:
 			d.receive(heard)
 		case <-retry.C:
-			d.tell(d.table.Given())
+			d.repeat()
 		}
 		for range len(n.parts) {
 			d.receive(<-n.parts)
@@ -126,6 +130,15 @@ func (d *drawer) combine() (worked bool) {
 		d.refuseFrom(replica, faultyPart, errFalsePart)
 	}
 	return worked
+}
+
+// repeat takes longer over many parts. Most of those are of jobs that have their beacons everywhere, and wait for room.
+func (d *drawer) repeat() {
+	parts := d.table.Given()
+	if d.unrepeated++; d.unrepeated > min(len(parts)/partsPerRetry, mostUnrepeated) {
+		d.unrepeated = 0
+		d.tell(parts)
+	}
 }
 
 func (d *drawer) tell(parts []drawing.Part) {

@@ -63,8 +63,10 @@ type Config struct {
 
 // A Panel is [replica.Witnesses]. It is safe for concurrent use.
 type Panel struct {
-	cfg    Config
-	own    *genesis.Genesis
+	cfg Config
+	own *genesis.Genesis
+	// era is the id of that, which takes a pass over all of the genesis to work out.
+	era    [32]byte
 	format *checkpoint.Format
 	// summary is made from listed and shown, so that the consensus goroutine takes no lock.
 	summary atomic.Pointer[summary]
@@ -106,7 +108,7 @@ type summary struct {
 func New(cfg Config) (*Panel, error) {
 	own := cfg.Eras.Own()
 	format, err := checkpoint.NewFormat(own.ID(), own.Roster())
-	p := &Panel{cfg: cfg, own: own, format: format, shown: map[string]showing{}}
+	p := &Panel{cfg: cfg, own: own, era: own.EraID(), format: format, shown: map[string]showing{}}
 	p.summary.Store(&summary{Shown: replica.Shown{Silent: 1}})
 	return p, err
 }
@@ -248,7 +250,7 @@ func (p *Panel) read(request *api.ShowCheckpointRequest) showing {
 // A database from before a loss does not count, since the gate gives that up.
 func (p *Panel) contradicts(head tlog.Tree) bool {
 	applied := p.cfg.State.Summary()
-	if applied.Era.ID != p.own.EraID() || applied.Head.GetSize() < uint64(head.N) {
+	if applied.Era.ID != p.era || applied.Head.GetSize() < uint64(head.N) {
 		return false
 	}
 	begins, err := p.cfg.State.Begins(head)
@@ -288,7 +290,7 @@ func has(keysDir, name string) bool {
 // HasServed reports whether [Panel.NoteServing] has been called in this era, by any process.
 func (p *Panel) HasServed() bool {
 	text, _ := os.ReadFile(filepath.Join(p.cfg.KeysDir, servedName)) // without it the others' word will do
-	return string(text) == eras.Name(p.own.EraID())
+	return string(text) == eras.Name(p.era)
 }
 
 // HasEverServed is [Panel.HasServed] for any era. It is false for a folder that only version 3.1 has run.
@@ -299,5 +301,5 @@ func (p *Panel) NoteServing() error {
 	if p.HasServed() {
 		return nil
 	}
-	return durable.WriteFile(filepath.Join(p.cfg.KeysDir, servedName), []byte(eras.Name(p.own.EraID())), 0o600)
+	return durable.WriteFile(filepath.Join(p.cfg.KeysDir, servedName), []byte(eras.Name(p.era)), 0o600)
 }
