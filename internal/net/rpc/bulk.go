@@ -99,11 +99,13 @@ func (g given) decode(m proto.Message) (err error) {
 	return nil
 }
 
-// storedPiece is the one entry of a list that has a request's bulk.
-const storedPiece = "quorumglass.v1.StoreWorkRequest.Piece"
+// isBulky picks out the entries of lists that have a request's bulk.
+func isBulky(entry protoreflect.MessageDescriptor) bool {
+	return entry != nil && (entry.FullName() == "quorumglass.v1.StoreWorkRequest.Piece" || entry.FullName() == "quorumglass.v1.SubmitTotalRequest")
+}
 
 // unmarshalInPlace is [proto.Unmarshal], except that the values of m's own
-// bytes fields alias data, and so do those of a [storedPiece].
+// bytes fields alias data, and so do those of an entry that [isBulky].
 func unmarshalInPlace(data []byte, m proto.Message) error {
 	message := m.ProtoReflect()
 	var others []byte
@@ -119,7 +121,7 @@ func unmarshalInPlace(data []byte, m proto.Message) error {
 			message.Mutable(field).List().Append(bytesValue(data))
 		case isBytes && field.ContainingOneof() == nil:
 			message.Set(field, bytesValue(data))
-		case field != nil && field.IsList() && field.Message() != nil && field.Message().FullName() == storedPiece && wireType == protowire.BytesType:
+		case field != nil && field.IsList() && isBulky(field.Message()) && wireType == protowire.BytesType:
 			if err := unmarshalInPlace(bytesValue(data).Bytes(), message.Mutable(field).List().AppendMutable().Message().Interface()); err != nil {
 				return err
 			}

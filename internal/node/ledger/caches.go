@@ -8,6 +8,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/ledger/backlog"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/load"
 	"github.com/quorumglass/quorumglass/internal/sys/heappace"
+	"github.com/quorumglass/quorumglass/internal/sys/host"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
@@ -17,8 +18,9 @@ const (
 	linger    = 30 * time.Second
 	trimEvery = time.Second
 
-	// An open job raises the heap's ceiling by about what it takes. Beside 20,000 the collector would else take a fifth of the processors.
-	heapPerJob, mostHeapForJobs = 52 << 10, 1 << 30
+	// heapPerJob is twice what an open job takes at its close. It raises the heap's ceiling, up to half of the memory
+	// that the process may have. At the close of 20,000 the collector would else never rest, and stall every goroutine that allocates.
+	heapPerJob = 160 << 10
 
 	rushInterval = 500 * time.Millisecond
 )
@@ -27,11 +29,12 @@ const (
 // It also keeps the roles up to date.
 func (n *node) trimCaches(ctx context.Context) {
 	linger := min(linger, n.genesis.Retention())
+	spareHeap := max(host.Memory()/2, HeapCeiling) - HeapCeiling
 	defer n.verifier.Close()
 	defer n.shards.Close()
 	every(ctx, trimEvery, func() {
 		n.learnRoles()
-		heappace.Allow(uint64(min(n.state.Summary().OpenJobs*heapPerJob, mostHeapForJobs)))
+		heappace.Allow(min(uint64(n.state.Summary().OpenJobs)*heapPerJob, spareHeap))
 		n.verifier.DropIdle()
 		n.verifier.DropEnded(func(job uint64) bool { return n.state.Hub().Open(job).Job != nil }, linger)
 		n.blobs.DropIdle(linger)

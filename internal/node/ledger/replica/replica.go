@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -219,10 +220,9 @@ func (r *Replica) Status() Status {
 		status.Leader, status.Waiting, status.Recovering = -1, "stopped", false
 	}
 	status.Open = status.Waiting == ""
+	status.Members = slices.Clone(r.cfg.Members)
 	for i, address := range r.network.Addresses() {
-		member := r.cfg.Members[i]
-		member.Address = address
-		status.Members = append(status.Members, member)
+		status.Members[i].Address = address
 	}
 	return status
 }

@@ -94,7 +94,7 @@ func TestASlowHandshakeIsGivenLongerEachTime(t *testing.T) {
 
 func TestAPeerIsRefusedOnlyBelowTheLeastProtocol(t *testing.T) {
 	ours, ofVersion31 := http.Header{}, http.Header{}
-	(&Network{book: new(book)}).introduce(ours)
+	(&Network{book: newBook(Config{})}).introduce(ours)
 	if err := errors.Join(checkProtocol(ours, protocol), checkProtocol(ofVersion31, leastProtocol)); err != nil {
 		t.Error(err)
 	}
