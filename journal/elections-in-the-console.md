@@ -42,6 +42,23 @@ Go checks each dealing's proof before it opens the lock. The module has no verif
 It sends nothing unless the whole slice opens within its bounds. What is given up: keepers who logged false dealings could learn the lock's key, which serves that one poll, when its organiser releases the result anyway.
 After a reset, one signed request could make a second poll with the same lock, and such keepers could then pass off one poll's slice as the other's.
 
+## Times
+
+In Chromium, with a whole network of the standard profile on the same three cores: 3 replicas, a gateway, and 3 operators in committees of 3. Each is one run of `TestASecretaryRunsAnElection`,
+in which four members of each region vote. A launch is timed from its tab until every contest has its key. With committees of 21, [the command](election-of-contests.md#times) took 5, 12 and 22 s.
+
+| Members | Contests | Import | Launch | Saving the links | From the close until all is audited |
+|--:|--:|--:|--:|--:|--:|
+| 120,000 | 10 | 1.5 s | 6.0 s | 4.8 s | 15.9 s |
+| 12,000 | 61 | 0.4 s | 5.5 s | 0.8 s | 22.2 s |
+
+## In the lab
+
+`workloads/union.json` has the union's election. The checker's serials run from zero in each poll, so a contest spreads them over its own part of the roll, and the rows are mapped back. A member's contests are cast at separate times, and each has its own payer.
+
+It was run twice on three cores. Both times all ten contests completed and passed their audits, all 17 ineligible ballots were refused, and no promise was broken. **Neither run counts,** since the lab sent 1,722 and 2,162 of some 6,590 ballots over 5 s late.
+We blamed the first on tests that shared those cores, and the second showed that to be wrong: half the voters come in the first 12 s, while the same cores make keys. The workload was not changed.
+
 ## Paper was not built
 
 Striking a member off while the election is open means a new generation whose link is held back, on every road by which a link leaves. That shuts them out of the roll's other polls too. It needs a decision before it needs code.

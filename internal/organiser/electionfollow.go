@@ -81,7 +81,7 @@ func foldContests(tx *store.Tables, p *Poll) error {
 		p.Released = p.Released && (contest.Released || contest.Stage() == Failed)
 		p.Election.Unread = p.Election.Unread || contest.LacksTurnout()
 	}
-	p.Sites, p.SitesAsOf, job.Turnout = lead.Sites, lead.SitesAsOf, p.Job.GetTurnout()
+	p.Number, p.Sites, p.SitesAsOf, job.Turnout = contests[0].Number, lead.Sites, lead.SitesAsOf, p.Job.GetTurnout()
 	if err := p.SetJob(job); err != nil || marked == p.Election.Marked {
 		return err
 	}
