@@ -56,7 +56,7 @@ in which four members of each region vote. A launch is timed from its tab until 
 
 `workloads/union.json` has the union's election. The checker's serials run from zero in each poll, so a contest spreads them over its own part of the roll, and the rows are mapped back. A member's contests are cast at separate times, and each has its own payer.
 
-It was run twice on three cores. Both times all ten contests completed and passed their audits, all 17 ineligible ballots were refused, and no promise was broken. **Neither run counts,** since the lab sent 1,722 and 2,162 of some 6,590 ballots over 5 s late.
+It was run twice on three cores. Both times all ten contests completed and passed their audits, 17 ballots were refused as ineligible, and no promise was broken. **Neither run counts,** since the lab sent 1,722 and 2,162 of some 6,590 ballots over 5 s late.
 We blamed the first on tests that shared those cores, and the second showed that to be wrong: half the voters come in the first 12 s, while the same cores make keys. The workload was not changed.
 
 ## Paper was not built
