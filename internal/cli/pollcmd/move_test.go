@@ -87,7 +87,7 @@ func TestAPollOpensLater(t *testing.T) {
 	s := clitest.NewThirdEdition(t)
 	s.Write("later.yaml", "voters: 30\nopens: 24h\ncloses: 48h\nquestions: [{text: Adopt, options: [For, Against]}]\n")
 	s.Refused(command.ExitUsage, "must open before", "poll create later.yaml --closes 1h")
-	s.Says("poll create later.yaml --quote --json --latest-close 48h", `"for_extension":0}`)
+	s.Says("poll create later.yaml --quote --json --latest-close 48h", `"for_extension":0,"keepers"`)
 	s.Says("poll create later.yaml", "will be open from")
 	if said, err := s.Try("vote " + s.Pass("poll-1-credentials.csv") + " For --timeout 10s"); err == nil || !strings.Contains(said, "open") {
 		t.Errorf("a vote before the opening: %v\n%s", err, said)
