@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/watch"
 )
 
 const (
@@ -80,6 +81,7 @@ type Gauge struct {
 
 	mu      sync.Mutex
 	counted time.Time
+	jobs    int // how many were counted
 	queues  map[queueName]*queue
 }
 
@@ -139,13 +141,15 @@ func (g *Gauge) queue(name queueName, now time.Time) *queue {
 }
 
 func (g *Gauge) count(now time.Time) {
-	if now.Sub(g.counted).Abs() < Freshness {
+	if now.Sub(g.counted).Abs() < max(Freshness, watch.ListLife(g.jobs)) {
 		return
 	}
 	for _, q := range g.queues {
 		q.missing, q.wanted, q.undrawn = 0, 0, 0
 	}
-	for _, job := range g.Open() {
+	open := g.Open()
+	g.jobs = len(open)
+	for _, job := range open {
 		if job.Stage == api.Stage_STAGE_DRAWING {
 			g.queue(g.nameOf(job), now).undrawn += int(job.Spec().GetThreshold())
 		} else if missing := Missing(job); missing > 0 && age(job, now) < MaxAge {

@@ -19,8 +19,8 @@ type bench struct {
 
 // SetRush says whether spares are to wait from now on.
 func (h *Hub) SetRush(rush bool) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
+	h.lock()
+	defer h.unlock()
 	h.bench.inUse = rush
 }
 
@@ -36,8 +36,8 @@ func (h *Hub) Benched() (jobs []*api.Job) {
 
 // CallSpares tells all of a job's members of its total.
 func (h *Hub) CallSpares(id uint64) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
+	h.lock()
+	defer h.unlock()
 	if update := h.open.byID[id]; update.Job != nil {
 		h.call(update, len(update.Job.GetDrawn().GetCommittee()))
 	}

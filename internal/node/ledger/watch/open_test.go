@@ -50,3 +50,30 @@ func TestOnlyJobsWithWorkAtHandAreBusy(t *testing.T) {
 		t.Errorf("with no job open it keeps %+v", o)
 	}
 }
+
+func TestALongListOfBusyJobsStandsForAWhile(t *testing.T) {
+	h, now := NewHub(), time.Unix(1e9, 0)
+	put := func(id uint64) {
+		h.Publish(Position{}, []Update{{Job: &api.Job{Id: id, Stage: api.Stage_STAGE_KEYGEN, Requested: new(api.Requested)}}})
+	}
+	for id := range uint64(2000) {
+		put(id + 1)
+	}
+	clear(h.Busy(now)) // which must not spoil the next caller's
+	put(2001)
+	if old := h.Busy(now.Add(ListLife(2000) - 1)); len(old) != 2000 || old[0] == nil {
+		t.Errorf("within its life the list has %d jobs, and begins with %v", len(old), old[0])
+	}
+	if fresh := h.Busy(now.Add(ListLife(2000))); len(fresh) != 2001 {
+		t.Errorf("after its life the list has %d jobs", len(fresh))
+	}
+}
+
+func TestPublishingDoesNotQueueWithOtherWriters(t *testing.T) {
+	h := NewHub()
+	h.writers.Lock() // as if thousands of watches were waiting to begin
+	defer h.writers.Unlock()
+	if h.Publish(Position{Revision: 7}, nil); h.Position().Revision != 7 {
+		t.Errorf("the hub is at %v", h.Position())
+	}
+}

@@ -52,14 +52,14 @@ type Watcher struct {
 // the jobs that the filter picks among those open there. Close it afterward.
 func (h *Hub) Watch(filter Filter) (*Watcher, Position, []Update, error) {
 	w := &Watcher{hub: h, filter: filter, now: make(chan struct{}, 1), soon: make(chan struct{}, 1)}
-	h.mu.Lock()
+	h.lock()
 	if h.unclosed >= MaxWatchers {
-		h.mu.Unlock()
+		h.unlock()
 		return nil, Position{}, nil, api.Refuse(api.Reason_REASON_OVERLOADED, "the replica has %d watchers, which is the limit; try again in 1 s", MaxWatchers)
 	}
 	h.add(w)
 	position, open := h.position, slices.Collect(maps.Values(h.open.picked(filter)))
-	h.mu.Unlock()
+	h.unlock()
 	sortByID(open)
 	return w, position, open, nil
 }
@@ -80,8 +80,8 @@ func (h *Hub) add(w *Watcher) {
 
 // Close frees the watcher. It must be called once.
 func (w *Watcher) Close() {
-	w.hub.mu.Lock()
-	defer w.hub.mu.Unlock()
+	w.hub.lock()
+	defer w.hub.unlock()
 	w.hub.unclosed--
 	w.hub.end(w, errClosed)
 }
