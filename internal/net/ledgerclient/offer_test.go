@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -52,6 +53,59 @@ func TestATotalSoonPassesOverALeaderThatDoesNotTakeIt(t *testing.T) {
 				if got := follower.first.Sub(began); got != want {
 					t.Errorf("the leader hangs: %v; a follower had the total after %v, want %v", hangs, got, want)
 				}
+			}
+		})
+	}
+}
+
+// A carter takes every total that comes in company, but that of job 1.
+type carter struct {
+	apiconnect.UnimplementedIntakeServiceHandler
+	apiconnect.UnimplementedWorkIntakeServiceHandler
+	mu    sync.Mutex
+	calls []int
+}
+
+func (c *carter) note(totals int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.calls = append(c.calls, totals)
+}
+
+func (c *carter) SubmitTotal(context.Context, *api.SubmitTotalRequest) (*api.SubmitTotalResponse, error) {
+	c.note(1)
+	return new(api.SubmitTotalResponse), nil
+}
+
+func (c *carter) SubmitTotals(_ context.Context, request *api.SubmitTotalsRequest) (*api.SubmitTotalsResponse, error) {
+	c.note(len(request.Totals))
+	response := new(api.SubmitTotalsResponse)
+	for _, total := range request.Totals {
+		response.Taken = append(response.Taken, total.Summed.Job != 1)
+	}
+	return response, nil
+}
+
+func TestTotalsTravelTogetherAndAloneIfThatFails(t *testing.T) {
+	for isOld, want := range map[bool][]int{false: {1, 4, 1}, true: {1, 1, 1, 1, 1}} {
+		synctest.Test(t, func(t *testing.T) {
+			replica, mux := new(carter), http.NewServeMux()
+			if mux.Handle(apiconnect.NewIntakeServiceHandler(replica)); !isOld {
+				mux.Handle(apiconnect.NewWorkIntakeServiceHandler(replica))
+			}
+			c := (&Client{direct: true}).connect(network, []hedge.Server{{URL: "http://replica", Client: &http.Client{Transport: inMemory{mux}}}}, 5*time.Second)
+			defer c.Close()
+			c.noteLeader(0)
+
+			ctx, cancel := context.WithTimeout(t.Context(), 10*gatherTotals)
+			defer cancel()
+			var offers sync.WaitGroup
+			for job := range uint64(5) {
+				offers.Go(func() { c.OfferTotal(ctx, &api.SubmitTotalRequest{Summed: &api.Summed{Job: job}}) })
+				synctest.Wait()
+			}
+			if offers.Wait(); !slices.Equal(replica.calls, want) {
+				t.Errorf("a replica that is old (%v) had calls of %v totals, and not %v", isOld, replica.calls, want)
 			}
 		})
 	}

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"reflect"
 	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 )
 
 func TestASpillGivesBackWhatWasPutOrNothing(t *testing.T) {
@@ -40,6 +42,20 @@ func TestASpillGivesBackWhatWasPutOrNothing(t *testing.T) {
 	s.dir = filepath.Join(s.dir, "missing")
 	s.put(1, one)
 	expect(1, nil)
+}
+
+func TestASpillGivesOneMembersVerifierUnlessItsSliceIsDamaged(t *testing.T) {
+	s, blank := &spill{dir: t.TempDir()}, new(bfv.ShareVerifier)
+	defer s.keepOnly(func(uint64) bool { return false })
+	s.put(1, [][]byte{{1, 2}, {3, 4}}, blank, blank)
+	s.put(2, [][]byte{{5}, {6}})
+	s.file.WriteAt([]byte{9}, 1)
+	if got := s.verifier(1, 2); !reflect.DeepEqual(got, blank.WithSlice([]byte{3, 4})) {
+		t.Errorf("member 2 has the verifier %v", got)
+	}
+	if s.verifier(1, 1) != nil || s.verifier(2, 1) != nil || s.verifier(3, 1) != nil {
+		t.Error("there is a verifier of a damaged slice, or one that was never put")
+	}
 }
 
 func TestASpillLeavesANearlyFullDiskAlone(t *testing.T) {

@@ -178,6 +178,18 @@ func TestASmallMachineTakesMorePollsOnlyIfItStaysIdle(t *testing.T) {
 	}
 }
 
+func TestALineThatEndsPollsKeepsItsOrderToTheDeadline(t *testing.T) {
+	l, inside := lineOf(16, 3000), []uint64{}
+	for now := noon; now.Before(noon.Add(time.Minute)); now = now.Add(100 * time.Millisecond) {
+		called, _ := l.Call(now, false)
+		if inside = append(inside, called...); len(inside) > leastPlaces {
+			t.Fatalf("after %v, %d polls share processors that end ten a second", now.Sub(noon), len(inside))
+		}
+		l.End(inside[0], now)
+		inside = inside[1:]
+	}
+}
+
 func TestBusyProcessorsKeepFewPollsInside(t *testing.T) {
 	const first = 128
 	l := lineOf(first, 3000)

@@ -263,6 +263,21 @@ func TestBoxesThatAreOnlyBusyAreGivenHalfOfTheTime(t *testing.T) {
 	})
 }
 
+// As when the ledger is slow to take any work. A replica could only give each piece to the same boxes.
+func TestMembersSendTheReplicasNothingWhileTheBoxesAreStuck(t *testing.T) {
+	t.Parallel()
+	play(t, 1, func(r *rig) {
+		r.pose(&falseBox{carry: func(ctx context.Context, s *connect.ServerStream[api.CarryResponse]) error {
+			s.Send(new(api.CarryResponse))
+			<-ctx.Done()
+			return nil
+		}})
+		if took := r.poll(); took < min(decryptWindow/3, 20*time.Second) || took > decryptWindow*2/3 {
+			r.t.Errorf("the members turned to the replicas after %v", took)
+		}
+	})
+}
+
 // A forger gives answers that are well formed and false.
 type forger struct {
 	falseBox

@@ -10,6 +10,11 @@ import (
 )
 
 func TestDamageAfterTheRereadingAllowsNoSecondAnswer(t *testing.T) {
+	t.Run("in turn", func(t *testing.T) { damageAfterTheRereading(t, (*Ring).AnswerSecured) })
+	t.Run("at once", func(t *testing.T) { damageAfterTheRereading(t, (*Ring).AnswerAtOnce) })
+}
+
+func damageAfterTheRereading(t *testing.T, answer func(*Ring, Seat, bfv.Digest) error) {
 	for name, damage := range map[string]func(path string, old []byte) error{
 		"none":     func(string, []byte) error { return nil },
 		"removed":  func(path string, _ []byte) error { return os.Remove(path) },
@@ -29,11 +34,11 @@ func TestDamageAfterTheRereadingAllowsNoSecondAnswer(t *testing.T) {
 		for path, contents := range old {
 			check(t, damage(path, contents))
 		}
-		check(t, ring.AnswerSecured(seat, bfv.Digest{1}))
+		check(t, answer(ring, seat, bfv.Digest{1}))
 
 		restarted := open(ring.dir)
 		for _, r := range []*Ring{ring, restarted} {
-			if r.AnswerSecured(seat, bfv.Digest{2}) == nil || r.Answer(seat, bfv.Digest{2}) == nil {
+			if answer(r, seat, bfv.Digest{2}) == nil || r.Answer(seat, bfv.Digest{2}) == nil {
 				t.Errorf("%s: a second total was answered", name)
 			}
 		}

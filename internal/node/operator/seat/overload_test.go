@@ -222,3 +222,24 @@ func TestASeatLooksElsewhereLaterIfTheLedgerIsSwampedButInTime(t *testing.T) {
 		t.Errorf("with %v left, it looked after %v", left, wait)
 	}
 }
+
+func TestInARushASeatLooksElsewhereOnlyInItsOperatorsTurn(t *testing.T) {
+	job, refusals := record(api.Stage_STAGE_VOTING), 0
+	s := seat.New(seat.Config{
+		Operator: []byte{1}, Secrets: func(*api.Job) seat.Secrets { return seat.Secrets{Key: true} },
+		RoundTrip: func() time.Duration { return 0 }, Random: rand.New(rand.NewPCG(1, 0)),
+		Rush: func() bool { return true }, MayLook: func() bool { refusals++; return refusals > 2 },
+	})
+	now, counts := start, map[seat.Kind]int{}
+	for s.Step(seat.News{Heard: job, Proved: job}, now); counts[seat.Fetch] == 0; now = s.Wake() {
+		for _, action := range s.Step(seat.Tick{}, now) {
+			counts[action.Kind]++
+		}
+		if wait := now.Sub(time.UnixMilli(records.SealsBy(job.Spec()))); wait > 3*seat.LookInARush+time.Second {
+			t.Fatalf("it has not looked %v after the seal was due", wait)
+		}
+	}
+	if counts[seat.Check] != 2 || refusals != 3 {
+		t.Errorf("it probed its replica %d times, and asked for a turn %d times", counts[seat.Check], refusals)
+	}
+}
