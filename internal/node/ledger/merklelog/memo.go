@@ -3,6 +3,7 @@ package merklelog
 import (
 	"math/bits"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/mod/sumdb/tlog"
@@ -12,8 +13,9 @@ import (
 // about the same time share most of them, and reading one is dearer than all else in a
 // proof. It is safe for concurrent use, and the zero value is ready.
 type Memo struct {
-	mu    sync.Mutex
-	slots []slot
+	slots atomic.Pointer[[]slot]
+	// A proof reads a hundred hashes, and hundreds are made at once. So the slots are spread over many locks.
+	locks [256]sync.Mutex
 }
 
 type slot struct {
@@ -34,11 +36,25 @@ func (m *Memo) At(db pebble.Reader, size uint64) *Tree {
 
 // makeRoom starts afresh whenever the log has doubled.
 func (m *Memo) makeRoom(hashes uint64) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if want := min(max(1<<bits.Len64(hashes), leastSlots), mostSlots); want > len(m.slots) {
-		m.slots = make([]slot, want)
+	want := min(max(1<<bits.Len64(hashes), leastSlots), mostSlots)
+	isShort := func() bool {
+		slots := m.slots.Load()
+		return slots == nil || len(*slots) < want
 	}
+	if isShort() {
+		m.locks[0].Lock()
+		defer m.locks[0].Unlock()
+		if isShort() {
+			m.slots.Store(new(make([]slot, want)))
+		}
+	}
+}
+
+// lock returns a hash's slot. The count of slots is a multiple of that of locks, so a slot has only one.
+func (m *Memo) lock(index int64) (*slot, *sync.Mutex) {
+	slots, lock := *m.slots.Load(), &m.locks[index%int64(len(m.locks))]
+	lock.Lock()
+	return &slots[index%int64(len(slots))], lock
 }
 
 // get and put do nothing on a nil Memo.
@@ -46,9 +62,8 @@ func (m *Memo) get(index int64) (tlog.Hash, bool) {
 	if m == nil {
 		return tlog.Hash{}, false
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	slot := m.slots[index%int64(len(m.slots))]
+	slot, lock := m.lock(index)
+	defer lock.Unlock()
 	return slot.hash, slot.after == index+1
 }
 
@@ -56,8 +71,7 @@ func (m *Memo) put(index int64, hash tlog.Hash) {
 	if m == nil {
 		return
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	slot := &m.slots[index%int64(len(m.slots))]
+	slot, lock := m.lock(index)
+	defer lock.Unlock()
 	slot.after, slot.hash = index+1, hash
 }

@@ -83,6 +83,7 @@ func (s *State) run(steps []step) ([]rules.Result, rules.Changes) {
 		for len(results) < len(steps) && steps[len(results)].judged {
 			results = append(results, s.apply(steps[len(results)]))
 		}
+		s.settings.Store(new(s.rules.Settings()))
 		if len(results) == len(steps) {
 			defer s.mu.Unlock()
 			return results, s.rules.TakeChanges()

@@ -11,12 +11,10 @@ import (
 
 // Settings returns those that are in force. Before Load they are those of the genesis.
 func (s *State) Settings() genesis.Settings {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	if s.rules == nil {
-		return s.genesis.Settings
+	if settings := s.settings.Load(); settings != nil {
+		return *settings
 	}
-	return s.rules.Settings()
+	return s.genesis.Settings
 }
 
 // LatelyDropped is [rules.State.LatelyDropped].
