@@ -5,10 +5,8 @@ package ledgerclient
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,7 +16,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	rules "github.com/quorumglass/quorumglass/internal/protocol/intake"
-	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 const (
@@ -120,43 +117,6 @@ func (c *Client) beatThrough(ctx context.Context, replica int, request *api.Subm
 		contact.note()
 	}
 	return err
-}
-
-// OfferTotal offers a box's signed total until ctx ends, which its caller must see to once the log shows the job
-// closed or final. Q boxes must meet at one replica. So it goes to the leader, and after a second to all the others
-// too; or after a quarter of that, if the leader has not taken it; or somewhat later, if other totals are still being logged.
-// It returns a refusal that trying again would not cure, if there was one.
-func (c *Client) OfferTotal(ctx context.Context, request *api.SubmitTotalRequest) error {
-	defer c.intake.convoys.offer()()
-	var offers sync.WaitGroup
-	var leaderTookIt atomic.Bool
-	refusals, leader := make([]error, c.Pool.Len()), c.fromLeader(ctx, 0)
-	for replica := range refusals {
-		offers.Go(func() {
-			if replica != leader {
-				quarter := c.Pool.Allow(sealPatience) / 4
-				sleep.For(ctx, quarter)
-				if leaderTookIt.Load() {
-					sleep.For(ctx, 3*quarter)
-					c.intake.convoys.awaitLull(ctx, 4*quarter)
-				}
-			}
-			for pause := hedge.LeastPause; ctx.Err() == nil; pause = min(4*pause, surveyPatience) {
-				err := c.submitTotal(ctx, replica, request)
-				if err == nil && replica == leader {
-					leaderTookIt.Store(true)
-				} else if (replica == leader || leader < 0) && ctx.Err() == nil {
-					c.doubtLeader()
-				}
-				if !api.ReasonOf(err).Retryable() {
-					refusals[replica], pause = err, surveyPatience
-				}
-				sleep.For(ctx, c.Pool.Backoff(pause))
-			}
-		})
-	}
-	offers.Wait()
-	return cmp.Or(refusals...)
 }
 
 // FrozenSum returns the sum of the batches that a carried job took before edition 3, checked against its seal.

@@ -58,6 +58,46 @@ func TestATotalSoonPassesOverALeaderThatDoesNotTakeIt(t *testing.T) {
 	}
 }
 
+func TestTotalsInCompanyPassOverASlowLeaderOneReplicaAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		replicas := []*offeree{{hangs: true}, {}, {}}
+		var servers []hedge.Server
+		for i, replica := range replicas {
+			mux := http.NewServeMux()
+			mux.Handle(apiconnect.NewIntakeServiceHandler(replica))
+			mux.Handle(apiconnect.NewLedgerServiceHandler(ledByTheFirst{}))
+			servers = append(servers, hedge.Server{URL: fmt.Sprint("http://replica-", i), Client: &http.Client{Transport: inMemory{mux}}})
+		}
+		c := (&Client{direct: true}).connect(network, servers, time.Minute)
+		defer c.Close()
+		c.noteLeader(0)
+
+		ctx, cancel := context.WithTimeout(t.Context(), 3*longestTurn)
+		defer cancel()
+		var offers sync.WaitGroup
+		began := time.Now()
+		for range 2 {
+			offers.Go(func() { c.OfferTotal(ctx, new(api.SubmitTotalRequest)) })
+		}
+		offers.Wait()
+		for steps, replica := range replicas {
+			if got := replica.first.Sub(began).Round(time.Second); got != time.Duration(steps)*longestTurn {
+				t.Errorf("replica %d had a total after %v", steps+1, got)
+			}
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+type ledByTheFirst struct {
+	apiconnect.UnimplementedLedgerServiceHandler
+}
+
+func (ledByTheFirst) GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error) {
+	id := network.ID()
+	return &api.GetStatusResponse{Network: id[:], Leader: 1, Open: true}, nil
+}
+
 // A carter takes every total that comes in company, but that of job 1.
 type carter struct {
 	apiconnect.UnimplementedIntakeServiceHandler

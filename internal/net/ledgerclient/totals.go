@@ -1,8 +1,9 @@
 package ledgerclient
 
-// In a rush a box has dozens of totals ready together, and a call costs the leader more than a total does.
+// Offering totals. In a rush a box has dozens of totals ready together, and a call costs the leader more than a total does.
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -18,11 +19,14 @@ import (
 // A convoy waits for gatherTotals from its first total, and then leaves. It has room for convoyBytes of them.
 const gatherTotals, convoyBytes = 3 * time.Millisecond, 1 << 20
 
+// longestTurn is how long one replica after another has to get a total in company logged.
+const longestTurn = 4 * time.Second
+
 // convoys has the one that is being gathered for each replica. The zero value is ready.
 type convoys struct {
 	// offered counts the totals that are on offer. A lone one waits for no other.
 	offered atomic.Int32
-	// settled is when an offer last ended.
+	// settled is when the offer began that has ended last.
 	settled atomic.Pointer[time.Time]
 	seeking atomic.Bool
 
@@ -38,28 +42,79 @@ type convoy struct {
 	done  chan struct{}
 }
 
-// offer counts a total until done is called.
-func (all *convoys) offer() (done func()) {
-	all.offered.Add(1)
-	return func() {
-		all.offered.Add(-1)
-		all.settled.Store(new(time.Now()))
-	}
+// An offer is one total on its way to the log.
+type offer struct {
+	began time.Time
+	// leader is whom it went to first, or -1.
+	leader       int
+	taken, fails atomic.Bool
 }
 
-// awaitLull waits, for up to twice a lull, until no offer has ended for that long. Until then the leader is only busy,
-// and each replica that was asked too would log the total again.
-func (all *convoys) awaitLull(ctx context.Context, lull time.Duration) {
-	for range 2 {
-		if last := all.settled.Load(); last != nil {
-			sleep.For(ctx, lull-time.Since(*last))
+// OfferTotal offers a box's signed total until ctx ends, which its caller must see to once the log shows the job
+// closed or final. Q boxes must meet at one replica. So it goes to the leader, and to the others if that comes to nothing.
+// It returns a refusal that trying again would not cure, if there was one.
+func (c *Client) OfferTotal(ctx context.Context, request *api.SubmitTotalRequest) error {
+	all, o := &c.intake.convoys, &offer{leader: c.fromLeader(ctx, 0), began: time.Now()}
+	all.offered.Add(1)
+	defer all.settle(o)
+	var offers sync.WaitGroup
+	refusals := make([]error, c.Pool.Len())
+	for replica := range refusals {
+		offers.Go(func() {
+			if replica != o.leader {
+				c.awaitTurn(ctx, o, replica)
+			}
+			for pause := hedge.LeastPause; ctx.Err() == nil; pause = min(4*pause, surveyPatience) {
+				err := c.submitTotal(ctx, replica, request)
+				if replica == o.leader {
+					o.taken.Store(err == nil)
+					o.fails.Store(err != nil)
+				}
+				if !api.ReasonOf(err).Retryable() {
+					refusals[replica], pause = err, surveyPatience
+				}
+				sleep.For(ctx, c.Pool.Backoff(pause))
+			}
+		})
+	}
+	offers.Wait()
+	return cmp.Or(refusals...)
+}
+
+func (all *convoys) settle(o *offer) {
+	all.offered.Add(-1)
+	all.settled.Store(&o.began)
+}
+
+// awaitTurn keeps a total from a replica that was not the leader. A lone one waits a second, or a quarter of that if the leader
+// has not taken it. But every replica at which Q boxes meet logs the total again, and a slow ledger must not be given thousands
+// thrice. So in company it waits for a sign that the leader has changed or is passing it over, and with none the replicas are asked in turn.
+func (c *Client) awaitTurn(ctx context.Context, o *offer, replica int) {
+	all, quarter := &c.intake.convoys, c.Pool.Allow(sealPatience)/4
+	steps := (replica - o.leader + c.Pool.Len()) % c.Pool.Len()
+	if o.leader < 0 {
+		steps = replica + 1
+	}
+	for sleep.For(ctx, sealPatience/4) == nil {
+		waited, leader, settled := time.Since(o.began), c.leader.Load(), all.settled.Load()
+		if all.offered.Load() == 1 {
+			if waited >= 4*quarter || (waited >= quarter && !o.taken.Load()) {
+				return
+			}
+			continue
+		}
+		c.doubtLeader()
+		isOut := o.leader < 0 || o.fails.Load() || c.Pool.IsSuspect(o.leader)
+		overtaken := settled != nil && settled.Sub(o.began) >= sealPatience
+		if (leader != nil && *leader == replica) || (steps == 1 && (isOut || overtaken)) || waited >= time.Duration(steps)*longestTurn {
+			return
 		}
 	}
 }
 
-// doubtLeader asks in the background who leads now. Until that is known, every total goes late, and to every replica.
+// doubtLeader asks in the background who leads now. A box would otherwise learn that only with its next look at the time.
 func (c *Client) doubtLeader() {
-	const apart = 100 * time.Millisecond
+	const apart = 150 * time.Millisecond
 	if c.intake.convoys.seeking.CompareAndSwap(false, true) {
 		time.AfterFunc(apart, func() {
 			defer c.intake.convoys.seeking.Store(false)

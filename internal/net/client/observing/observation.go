@@ -118,29 +118,37 @@ func (o *observation) takeHint(ctx context.Context) error {
 	if len(o.total) == 0 {
 		o.total = total
 	}
-	if hint.GetStage() == api.Stage_STAGE_DECRYPTING && o.ahead == nil {
-		o.ahead = o.startAhead(ctx, hint.GetClosed().GetWithheld())
+	// The watch is brief, so a job's milestones come only in its proof.
+	proved, milestones := (*evidence.Job)(nil), hint
+	if proof != nil && hint.GetStage() >= api.Stage_STAGE_VOTING {
+		if job, err := o.observer.client.Evidence().Job(o.id, proof); err == nil {
+			proved, milestones = job, job.Record
+		}
 	}
-	o.startVerifying(ctx, hint.GetClosed().GetWithheld(), slices.Concat(hint.GetShares(), hint.GetFinal().GetShares()))
+	if closed := milestones.GetClosed(); closed != nil {
+		if hint.GetStage() == api.Stage_STAGE_DECRYPTING && o.ahead == nil {
+			o.ahead = o.startAhead(ctx, closed.Withheld)
+		}
+		o.startVerifying(ctx, closed.Withheld, slices.Concat(hint.GetShares(), milestones.GetFinal().GetShares()))
+	}
 	switch stage := hint.GetStage(); {
 	case hint == nil:
 		return o.prove(ctx, api.Stage_STAGE_UNSPECIFIED)
 	case stage.Final(), stage >= api.Stage_STAGE_VOTING && o.job.Record.GetKeyed() == nil:
-		if o.takeProof(proof, stage) {
+		if o.takeProof(proved, stage) {
 			return nil
 		}
 		return o.prove(ctx, stage)
-	case len(hint.GetMoves()) > len(o.job.Record.GetMoves()):
-		o.takeProof(proof, stage) // or else the next recheck shows the move
+	case len(milestones.GetMoves()) > len(o.job.Record.GetMoves()):
+		o.takeProof(proved, stage) // or else the next recheck shows the move
 	}
 	return nil
 }
 
-// takeProof takes the proof that came with a hint, and reports whether that leaves
+// takeProof takes what the proof that came with a hint shows, if anything, and reports whether that leaves
 // nothing to fetch.
-func (o *observation) takeProof(proof *api.LogProof, stage api.Stage) bool {
-	job, err := o.observer.client.Evidence().Job(o.id, proof)
-	if err != nil || !client.Proves(job.Record, stage) || (job.Record.GetClosed() != nil && len(o.total) == 0) {
+func (o *observation) takeProof(job *evidence.Job, stage api.Stage) bool {
+	if job == nil || !client.Proves(job.Record, stage) || (job.Record.GetClosed() != nil && len(o.total) == 0) {
 		return false
 	}
 	o.advance(job)

@@ -1,6 +1,7 @@
 package observing
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -65,7 +66,7 @@ func (c *Client) NewObserver(ids ...uint64) *Observer {
 		shares[i%len(shares)] = append(shares[i%len(shares)], g.URL)
 	}
 	for _, urls := range shares {
-		go client.Watch(ctx, ledgerclient.ViaGateways(c.Trusted(), urls, c.HTTP()), &api.WatchJobsRequest{Ids: ids, WithTotal: true, WithProof: true}, o.Hear)
+		go client.Watch(ctx, ledgerclient.ViaGateways(c.Trusted(), urls, c.HTTP()), &api.WatchJobsRequest{Ids: ids, WithTotal: true, WithProof: true, Brief: true}, o.Hear)
 	}
 	return o
 }
@@ -112,7 +113,7 @@ func (o *Observer) Hear(response *api.WatchJobsResponse) {
 				w.total = total
 			}
 			if w.job == nil || update.GetJob().GetRevision() > w.job.GetRevision() {
-				w.job, w.proof = update.GetJob(), update.GetProof()
+				w.job, w.proof = update.GetJob(), cmp.Or(update.GetProof(), w.proof) // a job that is publishing may come with none
 				w.wake()
 			}
 		}

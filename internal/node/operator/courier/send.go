@@ -50,6 +50,8 @@ type sending struct {
 	request *api.SubmitRequest
 	// combined has the keepers whose boxes have been answered with a result.
 	combined sync.Map
+	// settled says that some carrier claims that the log has no more need of it.
+	settled atomic.Bool
 }
 
 // begin sends the piece by the best way, and returns once that has had its time.
@@ -83,6 +85,8 @@ func (s *sending) carry(ctx context.Context, shard *boxclient.Shard) {
 			// Too late is how a spare piece ends. Any other refusal sends it to the replicas at once.
 			if err := shard.Carry(hedge.OnMove(carrying, func() { sleep.Wake(moved) }), delivery); err != nil && !isNeedless(err) {
 				giveUp()
+			} else {
+				s.settled.Store(true)
 			}
 			sleep.Wake(arrived)
 		}()
@@ -102,8 +106,12 @@ func (s *sending) carry(ctx context.Context, shard *boxclient.Shard) {
 	// While an honest box is at work on the piece, the replicas could only add to its load. If every member
 	// turned to them once the queue was a few seconds long, that would never get shorter.
 	last := s.halfway()
-	for wait := s.patience(s.Errand); wait > 0 && sleep.For(carrying, wait) == nil; {
-		wait = min(time.Until(*assured.Load()), time.Until(last), longestPatience)
+	for began, wait := time.Now(), s.patience(s.Errand); wait > 0 && sleep.For(carrying, wait) == nil; {
+		wait = time.Until(*assured.Load())
+		if s.settled.Load() && s.ledger.Pool.Swamped() { // its news is most likely only late
+			wait = s.ledger.Pool.Allow(longestPatience) - time.Since(began)
+		}
+		wait = min(wait, time.Until(last), longestPatience)
 	}
 }
 
@@ -140,6 +148,7 @@ func (s *sending) combine(ctx context.Context, shard *boxclient.Shard, keeper ui
 
 // ensure gives the piece to each of Q replicas in turn, unless that one says that it has no need of it.
 // Stages often last because other members are slow, and to ask costs far less than to send.
+// One that cannot answer in a rush is spared a piece that is said to be taken: the seat sees to it later that this was true.
 func (s *sending) ensure(ctx context.Context) error {
 	stage := api.Stage_STAGE_KEYGEN
 	if s.Write.GetGiveShare() != nil {
@@ -150,7 +159,7 @@ func (s *sending) ensure(ctx context.Context) error {
 		response, err := s.ledger.GetJob(s.ledger.BeforeSeal(atReplica), &api.GetJobRequest{Id: s.Job.Id, AtLeast: stage})
 		job := response.GetJob()
 		has := hasMember(job.GetShares(), s.Member) || (stage == api.Stage_STAGE_KEYGEN && hasMember(job.GetDealings(), s.Member))
-		if err == nil && (has || job.GetStage() > stage) {
+		if (err == nil && (has || job.GetStage() > stage)) || (err != nil && s.settled.Load() && s.ledger.Pool.Rush.Load()) {
 			continue
 		}
 		if err := s.relay(atReplica); err != nil {
