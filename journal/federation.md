@@ -79,3 +79,36 @@ The rest followed from that.
 
 2. **With those changes, and totals sent in batches, does `federation` pass?** On one machine the boxes and operators are as short of processors as the replicas, so they never send as fast as they did here.
    Boxes, operators and gateways were mostly idle, so this cluster is smaller.
+
+## The second run stalled
+
+It ran at 24bdc791 on 418 cores, for 97 core-hours, with six cores for each gateway and 20 machines for the operators. **It failed: 1,570 polls had a result a minute after the close,** and we stopped it there.
+Until then it had lost no voter who was owed a receipt. The applying thread's own work was no longer the limit.
+
+| | Half | 90% | The last |
+|---|--:|--:|--:|
+| A poll's key, from its request, s | 2.1 | 2.6 | 6.9 |
+| A shard's slowest key | 4.1 | 6.9 | 6.9 |
+
+| Seconds after the first close | 2 | 6 | 10 | 20 | 30 | 40 |
+|---|--:|--:|--:|--:|--:|--:|
+| Totals | 992 | 1,518 | 1,776 | 3,189 | 4,604 | 4,635 |
+| Results | 5 | 874 | 874 | 964 | 1,071 | 1,570 |
+| Checked tallies | 0 | 5 | 5 | 823 | 964 | 1,275 |
+
+In those 40 s the replicas were computing for 39% of the time and sending for 16%, and their hosts took 15%. All other machines waited for 67 to 76%. Receipts took 0.73 s at the median, and 1.9 s for the slowest 1%.
+
+**With the leader dead, all three others must sign, so the slowest sets the pace.** Both followers lost 25 to 50% of their time to their hosts, and had none to spare. One had 4,000 entries to apply,
+while its applying thread ran for a fifth of the time. So the new leader stamped nothing from 8 to 16 s after the close. Watches ended when they had waited 5 s for a checkpoint, and began again in full. The replicas sent up to 560 MB a second each.
+
+| What that thread waited for, or what took its processors | Change |
+|---|---|
+| The lock on the list of watches, in two of five looks. It queued there with every watch that began or ended, and with copies of the list of 20,000 busy polls, made up to 50 times a second | The others queue at a second lock first. A list of 20,000 stands for 0.2 s |
+| The collector, which was held to a pace of 25% and took 30% of the processors | The pace is 100% where the machine has the memory |
+| Watches that began again | An operator says which leaves it has, and is proved only the rest |
+| A lock on the replicas' addresses, at which 3,000 calls were waiting | They are read without one |
+| Members who asked for each late total | In a rush each asks about one at a time |
+
+**Wrong guess:** that the thread stood in line behind hundreds of watches that had been woken together. The wait for a processor was mostly 12 ms, so having them take turns was not built.
+
+3. **With those changes, does it pass?** The cluster is the same.
