@@ -14,7 +14,7 @@ import (
 // inLine returns a spec that will wait for its draw until its close, if a refusal may only mean that the line
 // is long. Otherwise it returns nil. Not every spec does so, since the audits of 3.1 refuse one that does.
 func inLine(spec *api.JobSpec, refusal error) *api.JobSpec {
-	if api.ReasonOf(refusal) != api.Reason_REASON_NETWORK_FULL || spec.DrawWindowMs != 0 || spec.Version == 0 {
+	if api.ReasonOf(refusal) != api.Reason_REASON_NETWORK_FULL || spec.DrawWindowMs != 0 {
 		return nil
 	}
 	patient := proto.CloneOf(spec)

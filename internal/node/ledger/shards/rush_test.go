@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
@@ -24,8 +26,12 @@ func TestARushOfRequestsFailsNobody(t *testing.T) {
 		spec := n.Spec(time.Hour)
 		spec.Version = records.Version
 		spec.Committee, spec.Threshold, spec.KeygenWindowMs = 14, 12, time.Hour.Milliseconds()
+		// Every other request needs no quote, and leaves its version to the signing.
+		whole := proto.CloneOf(spec)
+		whole.Version, whole.Fee = 0, max(spec.Fee, 1000)
 		var requests sync.WaitGroup
-		for range polls {
+		for i := range polls {
+			spec := []*api.JobSpec{spec, whole}[i%2]
 			requests.Go(func() {
 				if _, err := organising.New(n.Client).Request(n.Context(), n.Treasury, spec); err != nil {
 					t.Error(err)
