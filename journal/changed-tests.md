@@ -1054,3 +1054,8 @@ the time in which a gateway has heard of the key and has no copy. They now keep 
 with one poll each replace three with several. The assertion is the same, and the bug showed in 20 runs of 20.
 
 **Second reading.** It asserts what it did, and a run that shows nothing passes, which fails CI.
+
+## A line that drained
+
+`TestALongLineOfRequestsIsJoinedAndPaidForOnce` failed once on starved cores: its last step found no long line. It filled the line once, with 400 polls, and about a hundred are drawn in ten seconds even when no member works.
+It now fills the line to 500 before each step. Its checks are the same.

@@ -20,14 +20,24 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
-// fillLine leaves far more polls awaiting their draws than make a long line. With no member at work, few are drawn.
-func (n *network) fillLine(t *testing.T) (polls uint64) {
-	for _, operator := range n.Operators {
-		operator.Kill()
+// fillLine leaves far more polls awaiting their draws than make a long line, and returns the newest's number.
+// With no member at work, about a hundred are drawn in ten seconds.
+func (n *network) fillLine(t *testing.T) (newest uint64) {
+	lacking := 500
+	for page := (&api.ListJobsRequest{Brief: true}); ; {
+		listed, err := n.client.Peers()[0].Ledger.ListJobs(t.Context(), page)
+		if must(t, err); len(listed.Jobs) == 0 {
+			break
+		}
+		for _, job := range listed.Jobs {
+			if page.Before = job.Id; job.Stage == api.Stage_STAGE_DRAWING {
+				lacking--
+			}
+		}
 	}
 	var requests errgroup.Group
 	requests.SetLimit(16)
-	for ; polls < 400; polls++ {
+	for range lacking {
 		requests.Go(func() error {
 			spec := townMeeting(time.Hour)
 			spec.Version, spec.Registrar, spec.VotesMayShow = records.Version, keyfile.Public(n.Treasury), true
@@ -37,7 +47,15 @@ func (n *network) fillLine(t *testing.T) (polls uint64) {
 		})
 	}
 	must(t, requests.Wait())
-	return polls
+	return n.newestPoll(t).Id
+}
+
+func (n *network) newestPoll(t *testing.T) *api.Job {
+	listed, err := n.client.Peers()[0].Ledger.ListJobs(t.Context(), &api.ListJobsRequest{Limit: 1})
+	must(t, err)
+	job, err := n.client.Job(t.Context(), listed.Jobs[0].Id)
+	must(t, err)
+	return job
 }
 
 // outdatedQuotes is a way to a gateway. It answers every quote that comes before the first write as if the line were still short.
@@ -66,16 +84,16 @@ func TestALongLineOfRequestsIsJoinedAndPaidForOnce(t *testing.T) {
 	if got := n.organise(t, n.gateway, false, quote); got != "undefined" {
 		t.Errorf("with no line, the module's quote has the draw window %s", got)
 	}
+	for _, operator := range n.Operators {
+		operator.Kill()
+	}
 	last := n.fillLine(t)
 	wantOneMore := func(who string) {
 		t.Helper()
-		listed, err := n.client.Peers()[0].Ledger.ListJobs(t.Context(), &api.ListJobsRequest{Limit: 1})
-		must(t, err)
-		job, err := n.client.Job(t.Context(), listed.Jobs[0].Id)
-		if must(t, err); job.Id != last+1 || job.Spec().DrawWindowMs != records.MaxDuration.Milliseconds() {
+		if job := n.newestPoll(t); job.Id != last+1 || job.Spec().DrawWindowMs != records.MaxDuration.Milliseconds() {
 			t.Errorf("after poll %d, %s has made poll %d, with a draw window of %d ms", last, who, job.Id, job.Spec().DrawWindowMs)
 		}
-		last = job.Id
+		last = n.fillLine(t)
 	}
 
 	n.organise(t, n.gateway, false, `await organiser.submitPoll(await organiser.signPoll({ ...plan, ...(await organiser.quote(plan)) }));`)
