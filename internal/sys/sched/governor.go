@@ -20,8 +20,9 @@ const (
 	// a few megabytes, so without it every dealing or share would start several collections.
 	ballastSize = 12 << 20
 
-	// hugeHeap is about as far as the heap grows in a rush. It begins above the ballast, and so above what a resting process keeps.
-	hugeHeap = 96 << 20
+	// hugeHeap has room for a seat's work. It begins above the ballast, and so above what a resting process keeps.
+	// What lies beyond is given back and taken again, which costs more in huge pages if the host has to find them.
+	hugeHeap = 16 << 20
 
 	// restAfter is how long without work before processors and memory are given
 	// back. Taking memory again costs page faults, so it is not done in a hurry.
