@@ -34,6 +34,7 @@ before this repository and is not in it.
 | [edition-5](edition-5.md) | its formats, with the options that were rejected, and how it is kept off |
 | [elections](elections.md) | contests, and formats for an election, its languages, skips, pictures and paper |
 | [work-at-the-boxes](work-at-the-boxes.md) | how dealings and shares reach the ledger through a box, and why the first build collapsed under overload |
+| [the-cost-of-a-close](the-cost-of-a-close.md) | the messages that a close can do without, the line's places, and what stands between it and its limit |
 | [keys-under-overload](keys-under-overload.md) | why edition 5 made fewer keys than 3.1 on full processors, and where a close spends them |
 | [checkers-allowances](checkers-allowances.md) | which of the checkers' allowances were taken back, and why the rest stay |
 | [a-gateways-evidence](a-gateways-evidence.md) | how a gateway shows that it served through a close, and what it cannot show |

@@ -58,7 +58,7 @@ Only the worst tally's gain is beyond the noise. Erasures that are put off may f
 - **At the replicas,** thousands of totals would wait in the memory that bundles need, and their boxes would offer them elsewhere.
 - **At the boxes,** a waiting poll costs nothing, and the rules already spare members the time until the total. Boxes read one log, so they call the same polls.
 
-A fixed number of places is wrong for somebody: 64 polls in each 0.9 s would slow a network whose keepers are 80 ms apart. So it begins at 16 for each processor, from 100 to 320, and follows how soon polls end.
+A fixed number of places is wrong for somebody: 64 polls in each 0.9 s would slow a network whose keepers are 80 ms apart. So it begins at 16 for each processor, from 100 to 320, and follows how soon polls end. It has [fewer now](the-cost-of-a-close.md).
 
 **Costs.** A member that is live only just after the seal may be gone by its poll's turn. In a rush a poll's secret stays up to 40 s longer, beside the epoch key that opens the same, or up to 10 s beyond that epoch.
 
