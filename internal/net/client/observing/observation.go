@@ -125,12 +125,11 @@ func (o *observation) takeHint(ctx context.Context) error {
 			proved, milestones = job, job.Record
 		}
 	}
-	if closed := milestones.GetClosed(); closed != nil {
-		if hint.GetStage() == api.Stage_STAGE_DECRYPTING && o.ahead == nil {
-			o.ahead = o.startAhead(ctx, closed.Withheld)
-		}
-		o.startVerifying(ctx, closed.Withheld, slices.Concat(hint.GetShares(), milestones.GetFinal().GetShares()))
+	withheld := milestones.GetClosed().GetWithheld()
+	if hint.GetStage() == api.Stage_STAGE_DECRYPTING && o.ahead == nil {
+		o.ahead = o.startAhead(ctx, withheld)
 	}
+	o.startVerifying(ctx, withheld, slices.Concat(hint.GetShares(), milestones.GetFinal().GetShares()))
 	switch stage := hint.GetStage(); {
 	case hint == nil:
 		return o.prove(ctx, api.Stage_STAGE_UNSPECIFIED)
