@@ -2,7 +2,7 @@ package verify
 
 import (
 	"cmp"
-	"hash/crc32"
+	"hash/maphash"
 	"maps"
 	"os"
 	"sync"
@@ -37,12 +37,14 @@ type spilled struct {
 	offset int64
 	// size is that of one slice, and sums has the checksum of each.
 	size int
-	sums []uint32
+	sums []uint64
 	// verifiers, if there are any, lack their slices.
 	verifiers []*bfv.ShareVerifier
 }
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+// sumSeed keeps the checksums secret. Dealers have a say in the bytes that come to lie in
+// another job's place, and its verifiers trust what is read, so a sum that they could work out would not do.
+var sumSeed = maphash.MakeSeed()
 
 // put keeps a job's slices, which are all of one size. A full file is written over from its start.
 func (s *spill) put(job uint64, parts [][]byte, verifiers ...*bfv.ShareVerifier) {
@@ -51,7 +53,7 @@ func (s *spill) put(job uint64, parts [][]byte, verifiers ...*bfv.ShareVerifier)
 	}
 	place := spilled{size: len(parts[0])}
 	for _, part := range parts {
-		place.sums = append(place.sums, crc32.Checksum(part, castagnoli))
+		place.sums = append(place.sums, maphash.Bytes(sumSeed, part))
 	}
 	for _, verifier := range verifiers {
 		place.verifiers = append(place.verifiers, verifier.WithSlice(nil))
@@ -122,7 +124,7 @@ func (s *spill) verifier(job uint64, member int) *bfv.ShareVerifier {
 
 func (p spilled) read(file *os.File, seat int) []byte {
 	data := make([]byte, p.size)
-	if _, err := file.ReadAt(data, p.offset+int64(seat*p.size)); err != nil || crc32.Checksum(data, castagnoli) != p.sums[seat] {
+	if _, err := file.ReadAt(data, p.offset+int64(seat*p.size)); err != nil || maphash.Bytes(sumSeed, data) != p.sums[seat] {
 		return nil
 	}
 	return data

@@ -1,6 +1,8 @@
 package verify
 
 import (
+	"encoding/binary"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -62,5 +64,21 @@ func TestASpillLeavesANearlyFullDiskAlone(t *testing.T) {
 	s := &spill{dir: t.TempDir(), isShort: func() bool { return true }}
 	if s.put(1, [][]byte{{1}}); s.file != nil {
 		t.Error("it took room that is reserved")
+	}
+}
+
+// A dealer has a say in the slices of its poll, which take the place of another's once the file is full.
+func TestASpillIsNotFooledByBytesThatAreChosenToPassForOthers(t *testing.T) {
+	s := &spill{dir: t.TempDir()}
+	defer s.keepOnly(func(uint64) bool { return false })
+	victim, forged := make([]byte, 8), binary.LittleEndian.AppendUint64(nil, crc32.Castagnoli<<1|1) // the CRC's own polynomial
+	if table := crc32.MakeTable(crc32.Castagnoli); crc32.Checksum(victim, table) != crc32.Checksum(forged, table) {
+		t.Fatal("the forgery is none")
+	}
+	s.put(1, [][]byte{victim}, new(bfv.ShareVerifier))
+	s.end = maxSpill
+	s.put(2, [][]byte{forged})
+	if s.get(1) != nil || s.verifier(1, 1) != nil {
+		t.Errorf("job 1 is given %v", s.get(1))
 	}
 }

@@ -77,19 +77,27 @@ func TestBugAWatchHidesAMovedCloseThroughAShortWindow(t *testing.T) {
 
 func hideAMovedClose(t *testing.T, config bubble.Config, edit func(*api.JobSpec)) {
 	inEdition3(t, config, 0, func(t *testing.T, r *rig) {
-		p, replica, host := r.voted(time.Hour, edit), r.Genesis.Replicas[0], r.Net.NewHost()
-		http := transport.Dialer{Network: host.Dial}.Client(ed25519.PublicKey(replica.Key))
-		behind := apiconnect.NewLedgerServiceClient(http, "https://"+replica.Address, rpc.ClientOptions())
-		_, handler := apiconnect.NewLedgerServiceHandler(stuckWatch{behind, r.job(p).Revision}, rpc.HandlerOptions())
-		server := transport.NewServer(handler, surely(r.Replicas[0].Identity()))
-		defer server.Close()
-		r.ledgers = []string{"127.254.0.1:7400"}
-		go server.ServeTLS(surely(host.Listen(r.ledgers[0])), "", "")
-		for _, node := range r.Operators {
-			node.Restart()
-		}
+		p := r.voted(time.Hour, edit)
+		defer r.misleadOperators(func(behind apiconnect.LedgerServiceClient) apiconnect.LedgerServiceHandler {
+			return stuckWatch{behind, r.job(p).Revision}
+		})()
 		time.Sleep(2 * time.Second)
 		r.closeSoon(p)
 		r.wantCounted(p.Result())
 	})
+}
+
+// misleadOperators restarts them, with one liar as the only replica that they know.
+func (r *rig) misleadOperators(liar func(behind apiconnect.LedgerServiceClient) apiconnect.LedgerServiceHandler) (stop func() error) {
+	replica, host := r.Genesis.Replicas[0], r.Net.NewHost()
+	http := transport.Dialer{Network: host.Dial}.Client(ed25519.PublicKey(replica.Key))
+	behind := apiconnect.NewLedgerServiceClient(http, "https://"+replica.Address, rpc.ClientOptions())
+	_, handler := apiconnect.NewLedgerServiceHandler(liar(behind), rpc.HandlerOptions())
+	server := transport.NewServer(handler, surely(r.Replicas[0].Identity()))
+	r.ledgers = []string{"127.254.0.1:7400"}
+	go server.ServeTLS(surely(host.Listen(r.ledgers[0])), "", "")
+	for _, node := range r.Operators {
+		node.Restart()
+	}
+	return server.Close
 }
