@@ -46,7 +46,11 @@ func (w *window) admits(slices int64, view View) bool {
 	if since := view.Now.Sub(w.narrowed).Abs(); (view.Lag >= maxLag && since >= narrowEvery) || (view.Behind && since >= intake.WorkLag) {
 		w.width, w.narrowed, w.short = max(w.width*2/3, narrowest), view.Now, view.Now
 	}
-	if w.flow.look(view); !w.flow.admits(slices - w.distance.widen(narrowest, view.RoundTrip)) {
+	slack := int64(narrowest)
+	if w.isShort() {
+		slack /= tightening
+	}
+	if w.flow.look(view, w.isShort()); !w.flow.admits(slices - w.distance.widen(slack, view.RoundTrip)) {
 		if w.isShort() { // they keep up only because draws are held back
 			w.short = view.Now
 		}
