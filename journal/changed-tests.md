@@ -1058,4 +1058,4 @@ with one poll each replace three with several. The assertion is the same, and th
 ## A line that drained
 
 `TestALongLineOfRequestsIsJoinedAndPaidForOnce` failed once on starved cores: its last step found no long line. It filled the line once, with 400 polls, and about a hundred are drawn in ten seconds even when no member works.
-It now fills the line to 500 before each step. Its checks are the same.
+It now fills the line to 500 before each step. A second reader found that the filling would hide a second poll from the step before, so it counts its own polls too.

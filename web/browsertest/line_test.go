@@ -22,7 +22,7 @@ import (
 
 // fillLine leaves far more polls awaiting their draws than make a long line, and returns the newest's number.
 // With no member at work, about a hundred are drawn in ten seconds.
-func (n *network) fillLine(t *testing.T) (newest uint64) {
+func (n *network) fillLine(t *testing.T, last uint64) (newest uint64) {
 	lacking := 500
 	for page := (&api.ListJobsRequest{Brief: true}); ; {
 		listed, err := n.client.Peers()[0].Ledger.ListJobs(t.Context(), page)
@@ -47,7 +47,10 @@ func (n *network) fillLine(t *testing.T) (newest uint64) {
 		})
 	}
 	must(t, requests.Wait())
-	return n.newestPoll(t).Id
+	if newest = n.newestPoll(t).Id; newest != last+uint64(max(lacking, 0)) {
+		t.Errorf("%d requests after poll %d have made poll %d", lacking, last, newest)
+	}
+	return newest
 }
 
 func (n *network) newestPoll(t *testing.T) *api.Job {
@@ -87,13 +90,13 @@ func TestALongLineOfRequestsIsJoinedAndPaidForOnce(t *testing.T) {
 	for _, operator := range n.Operators {
 		operator.Kill()
 	}
-	last := n.fillLine(t)
+	last := n.fillLine(t, 0)
 	wantOneMore := func(who string) {
 		t.Helper()
 		if job := n.newestPoll(t); job.Id != last+1 || job.Spec().DrawWindowMs != records.MaxDuration.Milliseconds() {
 			t.Errorf("after poll %d, %s has made poll %d, with a draw window of %d ms", last, who, job.Id, job.Spec().DrawWindowMs)
 		}
-		last = n.fillLine(t)
+		last = n.fillLine(t, last+1)
 	}
 
 	n.organise(t, n.gateway, false, `await organiser.submitPoll(await organiser.signPoll({ ...plan, ...(await organiser.quote(plan)) }));`)
