@@ -64,38 +64,47 @@ var ErrDiffers = errors.New("it is not this version's voting page for this netwo
 
 var givenInPage = regexp.MustCompile(`<script type="application/json" id="given">(.*?)</script>`)
 
-// CheckSite fetches the voting page of a gateway or a static site, and every file that it can load.
-// If each is this build's to the byte, it returns how many there are, and whom the page names as keepers.
-func CheckSite(ctx context.Context, transport http.RoundTripper, site string, briefGenesis []byte) (files int, named genesis.Keepers, _ error) {
-	address, err := url.Parse(strings.TrimRight(site, "/") + "/vote")
+// CheckSite fetches the voting page of a gateway or a static site, and every file that it can load. Each must be this
+// build's to the byte, and the page must name the gateways and keepers that [Site] would. It returns how many there are.
+func CheckSite(ctx context.Context, transport http.RoundTripper, site string, briefGenesis []byte, gateways []string, keepers genesis.Keepers) (files int, _ error) {
+	site = strings.TrimRight(site, "/")
+	address, err := url.Parse(site + "/vote")
 	if err != nil {
-		return 0, named, err
+		return 0, err
 	}
 	served, address, err := fetch(ctx, transport, address, true)
 	if err != nil {
-		return 0, named, err
+		return 0, err
 	}
 	var g given
-	if found := givenInPage.FindSubmatch(served); found == nil || json.Unmarshal(found[1], &g) != nil {
-		return 0, named, fmt.Errorf("%w: %s is some other page", ErrDiffers, address)
-	} else if g.Genesis != string(briefGenesis) {
-		return 0, named, fmt.Errorf("%w: %s has another genesis", ErrDiffers, address)
-	} else if !bytes.Equal(served, votingPage(g)) {
-		return 0, named, fmt.Errorf("%w: %s has been changed, or is of another version", ErrDiffers, address)
+	found := givenInPage.FindSubmatch(served)
+	if found == nil || json.Unmarshal(found[1], &g) != nil {
+		return 0, fmt.Errorf("%w: %s is some other page", ErrDiffers, address)
 	}
-	root, wanted := "/", voterFiles()
+	root, want := "/", given{Genesis: string(briefGenesis), Key: g.Key, Keepers: keepers}
 	if g.Gateways != nil {
-		root = "../"
+		root, want.Gateways, want.Key = "../", gateways, ""
 	}
+	switch {
+	case g.Genesis != want.Genesis:
+		return 0, fmt.Errorf("%w: %s has another genesis", ErrDiffers, address)
+	case !bytes.Equal(served, votingPage(g)):
+		return 0, fmt.Errorf("%w: %s has been changed, or is of another version", ErrDiffers, address)
+	case g.Gateways == nil && !slices.Contains(gateways, site):
+		return 0, fmt.Errorf("%w: %s is a gateway's page, and the settings list no gateway at %s", ErrDiffers, address, site)
+	case !bytes.Equal(served, votingPage(want)):
+		return 0, fmt.Errorf("%w: %s has other keepers or gateways than the settings in force; if those have changed, export it again", ErrDiffers, address)
+	}
+	wanted := voterFiles()
 	for _, name := range slices.Sorted(maps.Keys(wanted)) {
 		served, from, err := fetch(ctx, transport, address.ResolveReference(&url.URL{Path: root + name}), false)
 		if err != nil {
-			return 0, named, err
+			return 0, err
 		} else if !bytes.Equal(served, wanted[name]) {
-			return 0, named, fmt.Errorf("%w: %s has been changed", ErrDiffers, from)
+			return 0, fmt.Errorf("%w: %s has been changed", ErrDiffers, from)
 		}
 	}
-	return len(wanted) + 1, g.Keepers, nil
+	return len(wanted) + 1, nil
 }
 
 // fetch follows no redirect but a folder's to its name with a slash. After any other, a browser would load files from where nobody has looked.

@@ -35,10 +35,11 @@ gateway for its code. Give the site's URL as --link-to when you issue or send li
 Export it again after an upgrade, and when the keepers or the gateways have changed.`,
 		Args: cobra.ExactArgs(1),
 	}, exportPages)
-	check := command.User(&cobra.Command{
+	check := command.Network(&cobra.Command{
 		Use:   "check URL",
 		Short: "Check that a gateway or a site serves this version's voting page, for the network of --genesis",
-		Long: `Check that a gateway or a site serves this version's voting page and scripts, to the byte.
+		Long: `Check that a gateway or a site serves this version's voting page and scripts, to the byte,
+and that the page names the keepers and gateways of the settings in force.
 It shows what the site gave this machine just now. A site can give others something else.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
@@ -46,19 +47,27 @@ It shows what the site gave this machine just now. A site can give others someth
 	return command.Group("pages", "Serve the voting page from your own site, or check what a site serves", export, check)
 }
 
-func exportPages(ctx context.Context, s *command.Session, c *client.Client, args []string) error {
+// inForce returns what a voting page says of the network.
+func inForce(ctx context.Context, c *client.Client) (gateways []string, keepers genesis.Keepers, _ error) {
 	settings, err := c.Settings(ctx)
 	if err != nil {
-		return err
+		return nil, keepers, err
 	}
-	var gateways []string
 	for _, gateway := range settings.Gateways {
 		gateways = append(gateways, strings.TrimRight(gateway.URL, "/"))
 	}
 	if len(gateways) == 0 {
-		return command.Usagef("the network's settings list no gateway")
+		return nil, keepers, command.Usagef("the network's settings list no gateway")
 	}
-	files := web.Site(c.Genesis().Brief(), gateways, c.Evidence().Era().Network.KeepersUnder(settings.Settings))
+	return gateways, c.Evidence().Era().Network.KeepersUnder(settings.Settings), nil
+}
+
+func exportPages(ctx context.Context, s *command.Session, c *client.Client, args []string) error {
+	gateways, keepers, err := inForce(ctx, c)
+	if err != nil {
+		return err
+	}
+	files := web.Site(c.Genesis().Brief(), gateways, keepers)
 	for name, data := range files {
 		path := filepath.Join(args[0], filepath.FromSlash(name))
 		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, data, 0o644)); err != nil {
@@ -68,23 +77,22 @@ func exportPages(ctx context.Context, s *command.Session, c *client.Client, args
 	return s.Print(pagesView{len(files), fmt.Sprintf("Wrote %d files to %s. Serve that folder over HTTPS, and give its URL as --link-to.", len(files), args[0])})
 }
 
-func checkPages(ctx context.Context, s *command.Session, args []string) error {
-	g, err := s.Genesis()
-	if err != nil {
-		return err
-	}
+func checkPages(ctx context.Context, s *command.Session, c *client.Client, args []string) error {
+	g := c.Genesis()
 	site, _, _ := strings.Cut(args[0], "#") // a voting link will do
 	site = strings.TrimSuffix(strings.TrimRight(site, "/"), "/vote")
 	if !genesis.IsBaseURL(site) || (!g.AllowPrivate && !strings.HasPrefix(site, "https://")) {
 		return command.Usagef("want a URL such as https://vote.example.org; over http, anyone on the way could change the page")
 	}
-	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
-	defer cancel()
-	files, named, err := web.CheckSite(ctx, http.DefaultTransport, site, g.Brief())
+	gateways, keepers, err := inForce(ctx, c)
+	if err != nil {
+		return err
+	}
+	files, err := web.CheckSite(ctx, http.DefaultTransport, site, g.Brief(), gateways, keepers)
 	if errors.Is(err, web.ErrDiffers) {
 		return command.CheckError{Err: err}
 	} else if err != nil {
 		return err
 	}
-	return s.Print(pagesView{files, fmt.Sprintf("%s served this version's voting page for this network: all %d files match.\nIt gives the keepers' names as %q, which \"settings show\" can confirm.", site, files, named.Names)})
+	return s.Print(pagesView{files, fmt.Sprintf("%s served this version's voting page for this network: all %d files match.", site, files)})
 }
