@@ -79,8 +79,8 @@ type office struct {
 func (o *office) passphrase() string { return "größer, 100% " + o.dir }
 
 // startConsole runs the product's own command, and opens the address that it prints.
-func (o *office) startConsole() {
-	command := exec.Command(o.binary, "console", "--dir", o.dir)
+func (o *office) startConsole(flags ...string) {
+	command := exec.Command(o.binary, append([]string{"console", "--dir", o.dir}, flags...)...)
 	command.Env = append(os.Environ(), "QUORUMGLASS_PASSPHRASE="+o.passphrase())
 	command.Stderr = o.t.Output()
 	output, err := command.StdoutPipe()

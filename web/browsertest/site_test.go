@@ -1,12 +1,16 @@
 package browsertest
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
 )
 
 // voteFromAStaticSite has a plain file server give the page from a folder, with no header of ours.
@@ -31,4 +35,42 @@ func (w *world) voteFromAStaticSite(t *testing.T) {
 
 	explorer := w.browser.incognito(t, "").open(t, phone, w.gateway+"/network")
 	explorer.await("#keepers", "founded alone")
+}
+
+func TestTheConsolesMailAndSignInLeadToAStaticSite(t *testing.T) {
+	o, dir := newSmallOffice(t, devnet.Config{}), t.TempDir()
+	o.cli(t, "pages", "export", dir)
+	site := httptest.NewServer(http.FileServer(http.Dir(dir)))
+	defer site.Close()
+	box, err := mailbox.Start(func(mailbox.Message) error { return nil })
+	must(t, err)
+	defer box.Close()
+
+	o.launchAsItIs()
+	invitations := o.hash()
+	o.kill()
+	o.startConsole("--link-to", site.URL)
+	o.visit(invitations)
+	o.fill("mail-from", "polls@example.org", "mail-host", "127.0.0.1", "mail-port", fmt.Sprint(box.Port), "mail-per_minute", "6000", "test-to", "clerk@example.org")
+	o.click("#send-test")
+	o.await("#outcome", "The test message was sent")
+	o.click("#invite.primary", "#confirm")
+	o.await("#sent", "5 of 5 sent")
+	mailed := map[string]string{}
+	for _, m := range box.Messages() {
+		mailed[m.To] = m.Link()
+	}
+	e := o.startSignin(t, o.browser, "--console", o.dir, "--poll", "1", "--link-to", site.URL)
+	e.restart("QUORUMGLASS_PASSPHRASE=" + o.passphrase())
+
+	for _, link := range []string{mailed[member(0)], e.signIn("bob", member(1), true).givenLink()} {
+		if !strings.HasPrefix(link, site.URL+"/vote#") {
+			t.Fatalf("a link leads to %q", link)
+		}
+		page := o.browser.incognito(t, "").open(t, phone, link)
+		page.click(input("q0", 1))
+		page.encrypt()
+		page.cast()
+		page.awaitScreen("counted")
+	}
 }

@@ -8,8 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/pflag"
 
@@ -41,7 +43,25 @@ func (i *issuer) addFlags(flags *pflag.FlagSet) {
 }
 
 func addLinkTo(flags *pflag.FlagSet, sites *[]string) {
-	flags.StringSliceVar(sites, "link-to", nil, "the `URL` of a gateway, or of a site with the files of \"pages export\", whose page the links open (default all of the poll's gateways)")
+	flags.Var(siteList{sites}, "link-to", "the `URL` of a gateway, or of a site with the files of \"pages export\", whose page the links open (default all of the poll's gateways)")
+}
+
+// A siteList is the value of --link-to. It refuses what no link can begin with, since mail cannot be called back.
+type siteList struct{ urls *[]string }
+
+func (l siteList) String() string { return strings.Join(*l.urls, ",") }
+func (siteList) Type() string     { return "strings" }
+
+func (l siteList) Set(text string) error {
+	for site := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == ',' }) {
+		site = strings.TrimSpace(site)
+		u, err := url.Parse(site)
+		if err != nil || (u.Scheme != "https" && u.Scheme != "http") || u.Hostname() == "" || strings.ContainsAny(site, "?# ") {
+			return errors.New("want a URL such as https://vote.example.org")
+		}
+		*l.urls = append(*l.urls, site)
+	}
+	return nil
 }
 
 // checkFile finds what would stop the passes from being written, while that still costs nothing.
