@@ -1,3 +1,88 @@
 # The lobby
 
-Version 4 still collapsed under voters who have their own TLS connections. A gateway now keeps new ones in a lobby, and begins handshakes only as fast as it serves those who are inside.
+## The problem
+
+With every step of the design for crowds built, version 4 still collapsed under voters who have their own TLS connections. It had only been [tried with shared addresses, and small](crowds-on-real-nodes.md).
+
+We offered 600 voters a second, for 20 s, to four gateways on one crowded core. Nine minutes later that core was still full, and the poll had long been tallied. One gateway had given 531 receipts, out of 12,000 voters.
+Of its 6,490 goroutines, 6,250 were waiting in a handshake, and handshakes took 66% of its time. The first `crowd-ramp` on 32 cores had not been sealed two minutes after its close.
+
+There were four causes.
+
+1. Addresses take turns, and each voter has an address. So every step of a handshake waited behind the whole crowd. After 30 s the caller gave up and dialled again, and the work was lost.
+2. A voter who waits dials other gateways too. Each made the handshake, even after the voter had gone.
+3. Each waiting connection woke once a second to date its bytes, which was 7 to 18% of a gateway. Before a handshake there is nothing to date.
+4. The Go client opened its poll at a random gateway, and cast at another. That is 1.75 handshakes a voter with four gateways, and in a crowd a second wait. It is also how a voter who had opened the poll in time could be [owed a receipt and lost](review-of-crowds.md).
+
+## The design
+
+**A new HTTPS connection waits in a lobby, with no goroutine.** One at a time asks for a turn, so the whole lobby counts as one caller among those inside. The more of those wait, the fewer are let in.
+
+| Choice | Why, and what was rejected |
+|---|---|
+| The lobby takes turns as one caller | First it waited for a lull, or 128 turns. By reckoning, one stranger who fetches pages would then have cut newcomers to a tenth of a core. The runs marked *first* below had that form |
+| One who has hung up is passed over | It costs a system call, where the handshake costs 0.4 ms. Only Linux says so |
+| When it is full of different callers, it stops accepting | TCP then puts the crowd off, for nothing. One who is turned away is back within a second. It never stops while a caller has over four places |
+| Past a wait of 5 s it draws lots | A line grows until it is as long as callers' patience, and then serves only those who are giving up. This was reasoned, and not seen. Every other turn still goes to the newest |
+| Its wait holds seals and warns, but lengthens no pause and takes no room away | One who is paused dials more gateways. To finish a voter costs less than to give them a ticket at four |
+| The gateway that showed the poll [moves forward](../internal/net/casting/README.md#which-gateway) | It has a connection. In the module it comes second, since a whole poll's pages may be from one gateway |
+
+**A mistake.** At first the age of a connection's first bytes passed for a backlog inside, so gateways paused nearly everybody. At a close, 690 voters a second got 128 receipts a second, and tried 3.5 gateways each.
+With that mended, 2,290 a second got over 500, and tried 2.0.
+
+**Each change's own gain is known only in part.** The client's change alone is in the column of 3.1 below, whose nodes still collapse. The lobby was never run without it.
+
+## The table, as far as it was measured
+
+Gateways had two cores, and all other nodes two, of a virtual machine with 32. Two runs shared it, and today's lab and client played both builds. The workloads were cut short: the ramp took 50 s, and leads were halved.
+**No row has its three runs.** The machine's speed moved by a third with its other half's load. The lab's cores were over 90% busy in all the crowds, so by our own rule those runs do not count.
+
+| | Target | 3.1's nodes | Now | |
+|---|--:|--:|--:|---|
+| Best rate, a second | 1.3 times | 555; 827 | 763; 983 | 1.37 and 1.19: not shown |
+| Receipts a second, 15 s past that best | | 25; 76 | 610; 693 | |
+| Kept at three times, at an opening | 90% | | 86% | missed |
+| The same at a close: voters counted, of 45,762 | | 3,392 | 11,121 | see below |
+| Other polls' median wait at the opening | under 5 s | | 14 s | missed, and 253 were lost, with warnings |
+| Gateways stall for 11 s, then 45 s, at 70%: the rate is back | 30 s | | within 10 s, both times | met once |
+| All nodes' CPU, at about 500 and 420 a second | 0.7 | 3.99; 2.02 cores | 3.75; 1.86 | 0.94 and 0.92: missed |
+
+At the opening all 45,762 voters had receipts in 71 s, through 1.01 gateways each. No gateway had over 240 MB. After the long stall, 5,600 still waited when the run was cut off, a minute later.
+
+At the close, receipts came at 70% of the best rate until 5 s after it, and then nobody with a ticket was left. The other three quarters had not been read by the close. Both runs were cut off 100 s later, with gateways still busy with late voters. So neither has a time to the seal, or the checker's verdict.
+
+**Not run:** ten times the load, and the stalls of replicas and operators. Boxes were stalled for 45 s only with the *first* form, at a sixth of the best rate, and the backlog was gone in 45 s.
+One more ramp is left out, since its host withheld half of the processors' time. It gave 229 against 107.
+
+| Unchanged workloads, two or three to a machine | Verdict | Lost; of those, owed | Worst tally, s |
+|---|---|--:|--:|
+| `crush`, three runs | passed all | 333, 551, 1,007; none | 34, 45, 29 |
+| `doors-open`, with four cores for the lab | **failed:** the lab sent late | 1; none | 3 |
+| with 14, on a host that withheld time | **failed:** the lab sent late, and a small poll lost an owed voter | 2; one | 14 |
+| with 14 | passed | 1; none | 10 |
+| `rush-4` | **failed:** a request with its own fee was not asked again with a draw window. That has been mended since, and not run again | 2; none | 4 |
+| `brownout`, two runs at once, on that host | **no verdict:** both were cut off after three minutes | | |
+
+Their voters use plain HTTP, so the lobby has no part in them. `crush` and `doors-open` also passed once each before it. In `crush`, receipts no longer fell after the surge in two runs, and were at 400 for 10 s in the third. Small polls waited at most 2.0, 5.4 and 2.0 s.
+In the `doors-open` that passed they waited up to 14.6 s, while the crowd's uploads shared their connections. The owed voter's history was not kept.
+
+## Where a gateway's time goes
+
+At the best rate a voter costs the gateways 2.0 ms. These shares are from the opening, and overlap.
+
+| The handshake | Writing frames | Reading them | HTTP/2's loop | Our handlers | Stores | The lobby | Of all that, system calls; allocation |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 20% | 17% | 9% | 10% | 15% | 6% | 5% | 24%; 10% |
+
+**The limit** is about 0.7 ms, by reckoning: the handshake's 0.4, signatures and a hash 0.1, and 0.2 for the fewest reads and writes and for encrypting 150 KB. So we are at three times it, and the rest is mostly Go's TLS and HTTP/2, which 3.1 pays too.
+That is why the ratio to 3.1 is worse with these voters than [with shared connections](crowds-on-real-nodes.md#cpu-for-a-ballot). Nothing was done for a ballot's CPU beyond the spared handshake, which both columns have.
+
+## What stands in the way
+
+- **Other polls' voters look like the crowd until their handshake.** To answer everybody at three times the load would take all of the gateways' time, and leave none for ballots. After the crowd has stopped coming, its retries in TCP still look new, if it overflowed the lobby. With 20,000 files a lobby has 4,490 places.
+- **A close cannot keep 90%.** A voter there needs two handshakes and two stubs, and a late one asks three or four gateways. Those who are unread at the close are too late, whatever the order.
+- **A voter makes 14 writes, and needs about seven.** To hold each connection's writes for 5 ms, as a proxy's are, might save a twentieth. It was not tried.
+- **Knocks** were over a third of an otherwise idle gateway while small polls closed, since each is a handshake. In a crowd they wait in the lobby too, and fail, so seals wait 30 s.
+- **A page's voter takes minutes over the form,** and a full pool closes their idle connection. They then wait in the lobby again. A resumed TLS session would show who has been here before.
+- **Plain HTTP has no lobby,** since its first bytes may be a stub. With 10,000 such voters in 8 s from one address, on one core of a machine whose load was 95, the accept queue stayed full. Five small polls lost 16 of their 20 voters, and all warned.
+- A flood over HTTP/2 is [as it was](bugs/waits-at-gateways-and-boxes.md).
