@@ -40,7 +40,7 @@ Gateways had two cores, and all other nodes two, of a virtual machine with 32. T
 | | Target | 3.1's nodes | Now | |
 |---|--:|--:|--:|---|
 | Best rate, a second | 1.3 times | 555; 827 | 763; 983 | 1.37 and 1.19: not shown |
-| Receipts a second, 15 s past that best | | 25; 76 | 610; 693 | |
+| Receipts a second at the ramp's end | | 42; 76 | 610; 693 | |
 | Kept at three times, at an opening | 90% | | 86% | missed |
 | The same at a close: voters counted, of 45,762 | | 3,392 | 11,121 | see below |
 | Other polls' median wait at the opening | under 5 s | | 14 s | missed, and 253 were lost, with warnings |
@@ -49,7 +49,7 @@ Gateways had two cores, and all other nodes two, of a virtual machine with 32. T
 
 At the opening all 45,762 voters had receipts in 71 s, through 1.01 gateways each. No gateway had over 240 MB. After the long stall, 5,600 still waited when the run was cut off, a minute later.
 
-At the close, receipts came at 70% of the best rate until 5 s after it, and then nobody with a ticket was left. The other three quarters had not been read by the close. Both runs were cut off 100 s later, with gateways still busy with late voters. So neither has a time to the seal, or the checker's verdict.
+At the close, receipts came at 70% of the best rate until it, and all but ended 5 s later. Three quarters of the voters had none. The gateways then stayed full with those. Both runs were cut off 100 s after the close. So neither has a time to the seal, or the checker's verdict.
 
 **Not run:** ten times the load, and the stalls of replicas and operators. Boxes were stalled for 45 s only with the *first* form, at a sixth of the best rate, and the backlog was gone in 45 s.
 One more ramp is left out, since its host withheld half of the processors' time. It gave 229 against 107.
@@ -63,8 +63,8 @@ One more ramp is left out, since its host withheld half of the processors' time.
 | `rush-4` | **failed:** a request with its own fee was not asked again with a draw window. That has been mended since, and not run again | 2; none | 4 |
 | `brownout`, two runs at once, on that host | **no verdict:** both were cut off after three minutes | | |
 
-Their voters use plain HTTP, so the lobby has no part in them. `crush` and `doors-open` also passed once each before it. In `crush`, receipts no longer fell after the surge in two runs, and were at 400 for 10 s in the third. Small polls waited at most 2.0, 5.4 and 2.0 s.
-In the `doors-open` that passed they waited up to 14.6 s, while the crowd's uploads shared their connections. The owed voter's history was not kept.
+Their voters use plain HTTP, so the lobby has no part in them. `crush` and `doors-open` also passed once each before it. In `crush`, receipts no longer fell after the surge in two runs, and fell by a fifth for 20 s in the other. Small polls waited at most 2.0, 5.4 and 2.0 s.
+In the `doors-open` that passed they waited up to 14.6 s, while the crowd's uploads shared their connections. The owed voter's history was not kept, and a smaller run on a starved machine lost none who was owed.
 
 ## Where a gateway's time goes
 
@@ -82,7 +82,7 @@ That is why the ratio to 3.1 is worse with these voters than [with shared connec
 - **Other polls' voters look like the crowd until their handshake.** To answer everybody at three times the load would take all of the gateways' time, and leave none for ballots. After the crowd has stopped coming, its retries in TCP still look new, if it overflowed the lobby. With 20,000 files a lobby has 4,490 places.
 - **A close cannot keep 90%.** A voter there needs two handshakes and two stubs, and a late one asks three or four gateways. Those who are unread at the close are too late, whatever the order.
 - **A voter makes 14 writes, and needs about seven.** To hold each connection's writes for 5 ms, as a proxy's are, might save a twentieth. It was not tried.
-- **Knocks** were over a third of an otherwise idle gateway while small polls closed, since each is a handshake. In a crowd they wait in the lobby too, and fail, so seals wait 30 s.
+- **Knocks** were over a third of an otherwise idle gateway while small polls closed, since each is a handshake. In a crowd they wait in the lobby too. That wait holds every poll's seal, for up to 30 s.
 - **A page's voter takes minutes over the form,** and a full pool closes their idle connection. They then wait in the lobby again. A resumed TLS session would show who has been here before.
 - **Plain HTTP has no lobby,** since its first bytes may be a stub. With 10,000 such voters in 8 s from one address, on one core of a machine whose load was 95, the accept queue stayed full. Five small polls lost 16 of their 20 voters, and all warned.
 - A flood over HTTP/2 is [as it was](bugs/waits-at-gateways-and-boxes.md).
