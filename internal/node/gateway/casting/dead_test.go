@@ -1,11 +1,13 @@
 package casting_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 )
@@ -36,4 +38,21 @@ func TestALongDeadGatewayAddsNoSecondToReceipts(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A second gateway would cost a handshake, which in a crowd waits behind all others.
+func TestADeviceVotesInALargePollWhereItOpenedIt(t *testing.T) {
+	run(t, bubble.Config{}, func(r *rig) {
+		p := r.poll(70*time.Second, func(spec *api.JobSpec) { spec.MaxVoters = 5000 })
+		for serial, g := range r.Genesis.Gateways {
+			device := voting.New(must(client.New(client.Config{Genesis: r.Genesis, HTTPClient: r.http, Gateways: []string{g.URL}})))
+			opened := must(device.Open(r.Context(), p.ID))
+			var tried []string
+			traced := voting.WithCastTrace(r.Context(), voting.CastTrace{Sent: func(url string) { tried = append(tried, url) }})
+			must(device.Cast(traced, must(opened.Make(p.pass(uint32(serial)), []voting.Answer{{1}})).Data))
+			if !slices.Equal(tried, []string{g.URL}) {
+				r.t.Errorf("a voter who opened the poll at %s tried %v", g.URL, tried)
+			}
+		}
+	})
 }
