@@ -60,7 +60,7 @@ func (r *rig) draw(id uint64, edits ...func(*api.Requested)) *play {
 func (p *play) reach(stage api.Stage) *play {
 	p.job.Stage, p.job.Leaves = stage, append(p.job.Leaves, 0)
 	if stage.Final() {
-		p.job.Final = &api.Final{TimeMs: time.Now().UnixMilli()}
+		p.job.Final = &api.Final{TimeMs: time.Now().UnixMilli(), Shares: p.job.Shares}
 	}
 	record := proto.CloneOf(p.job)
 	record.Anchors = nil

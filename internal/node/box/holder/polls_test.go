@@ -260,3 +260,27 @@ func TestReadWork(t *testing.T) {
 		want("nothing", api.ReasonOf(err), api.Reason_REASON_MALFORMED)
 	})
 }
+
+// A reader asks for all of a result's proofs at once, and no box that is left may have signed for them all.
+func TestABoxThatOwesSomeOfAnEndedPollsPiecesGivesTheRestWithThem(t *testing.T) {
+	run(t, bfv.Toy, func(r *rig) {
+		p := r.draw(1)
+		first, second := p.dealBy(1), p.dealBy(3)
+		p.want(held, first, second)
+		p.take(first)
+		p.keyed(first, second).close()
+		own, others, unused := p.shareBy(1), p.shareBy(2), p.shareBy(3)
+		p.want(held, own, others, unused) // this disk stands for the other boxes' too
+		p.take(own)
+		p.job.Shares = []*api.Share{{Member: 1, ProofHash: hashOf(own.Attachment)}, {Member: 2, ProofHash: hashOf(others.Attachment)}}
+		p.reach(api.Stage_STAGE_COMPLETE)
+		synctest.Wait()
+		got := []api.Reason{
+			r.blobs(1, others.Attachment, own.Attachment), r.blobs(1, first.Attachment, second.Attachment),
+			r.blobs(1, others.Attachment), r.blobs(1, own.Attachment, unused.Attachment),
+		}
+		if want := []api.Reason{0, 0, api.Reason_REASON_NOT_FOUND, api.Reason_REASON_NOT_FOUND}; !slices.Equal(got, want) {
+			r.t.Errorf("it answers %v, and not %v", got, want)
+		}
+	})
+}

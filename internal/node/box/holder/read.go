@@ -80,17 +80,20 @@ func (h *Holder) readBlobs(ctx context.Context, id uint64, hashes [][]byte) ([][
 func (h *Holder) awaitBlobs(ctx context.Context, id uint64, hashes [][]byte) ([]finder, error) {
 	ctx, cancel := context.WithTimeout(ctx, intake.WorkLag)
 	defer cancel()
-	for ended := false; ; {
+	var ended *api.Job
+	for {
 		job, changed := h.polls.get(id)
-		finders, err := h.findBlobs(id, job, hashes)
+		finders, err := h.findBlobs(id, job, ended, hashes)
 		if finders != nil || err != nil {
 			return finders, err
 		}
-		if job == nil && !ended {
+		if job == nil && ended == nil {
 			if job, err = h.Await(ctx, id, api.Stage_STAGE_DRAWING); err != nil {
 				return nil, err
 			}
-			ended = job.Stage.Final()
+			if job.Stage.Final() {
+				ended = job
+			}
 			continue
 		}
 		if job != nil {
@@ -106,7 +109,7 @@ func (h *Holder) awaitBlobs(ctx context.Context, id uint64, hashes [][]byte) ([]
 
 // findBlobs returns nil unless each hash is of an open poll's epoch key, or of a piece that a leaf names.
 // It gives no other dealing, since a replica that is asked for one may ask the boxes.
-func (h *Holder) findBlobs(id uint64, open *api.Job, hashes [][]byte) (_ []finder, err error) {
+func (h *Holder) findBlobs(id uint64, open, ended *api.Job, hashes [][]byte) (_ []finder, err error) {
 	finders := make([]finder, len(hashes))
 	var rows []*api.Row
 	for i, hash := range hashes {
@@ -124,6 +127,9 @@ func (h *Holder) findBlobs(id uint64, open *api.Job, hashes [][]byte) (_ []finde
 			if rows, err = h.cfg.Store.Pieces(id); err != nil {
 				return nil, err
 			}
+			if slices.ContainsFunc(rows, func(row *api.Row) bool { return isAmong(hashes, row.Digest) }) {
+				rows = append(rows, h.piecesOfEnded(ended)...)
+			}
 		}
 		at := slices.IndexFunc(rows, func(row *api.Row) bool { return bytes.Equal(row.Digest, hash) })
 		if at < 0 {
@@ -134,6 +140,24 @@ func (h *Holder) findBlobs(id uint64, open *api.Job, hashes [][]byte) (_ []finde
 		}
 	}
 	return finders, nil
+}
+
+func isAmong(hashes [][]byte, hash []byte) bool {
+	return slices.ContainsFunc(hashes, func(other []byte) bool { return bytes.Equal(other, hash) })
+}
+
+// piecesOfEnded lists those that a final record names, and boxes keep. A box that owes some of what
+// is asked for fetches the rest, since no other that is left may have signed for all of it either.
+func (h *Holder) piecesOfEnded(job *api.Job) (rows []*api.Row) {
+	for _, dealing := range job.GetDealings() {
+		if row := rowOfDealing(job, dealing); h.sources.onlyAtBoxes(job, row) {
+			rows = append(rows, row)
+		}
+	}
+	for _, share := range job.GetFinal().GetShares() {
+		rows = append(rows, intake.RowOfPiece(&api.Worked_Piece{Job: job.Id, Member: share.Member, Kind: api.Worked_KIND_SHARE, Hash: share.ProofHash}))
+	}
+	return rows
 }
 
 func (h *Holder) readSlices(ctx context.Context, request *api.GetSlicesRequest) (*api.GetSlicesResponse, error) {
