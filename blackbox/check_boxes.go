@@ -3,7 +3,9 @@
 package main
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/quorumglass/quorumglass/api"
 )
@@ -25,14 +27,41 @@ func count(nodes []string, is func(string) bool) (n int) {
 	return n
 }
 
-// hadNoShard is true if, in edition 5, every shard lacked Q working boxes at some instant. No poll is sold then.
+// hadNoShard is true if, in edition 5, the gateways may have found every shard out at some instant. No poll is sold then.
 func (c *checker) hadNoShard(from, until int64) bool {
 	return c.editionAt(until) >= 5 && c.during(from, until, func(at int64) bool {
-		t := c.termAt(at)
-		return !slices.ContainsFunc(t.Shards, func(boxes []string) bool {
-			return count(boxes, func(b string) bool { return c.sure(b, at) }) >= t.Signers
-		})
+		for shard := range c.termAt(at).Shards {
+			if !c.mayBeFoundOut(shard, at) {
+				return false
+			}
+		}
+		return true
 	}) > 0
+}
+
+// mayBeFoundOut is true of a shard that lacks Q boxes, and has for most of a probe's W, whose tries have pauses between them.
+// While one of its polls awaits the seal, one failed store is enough.
+func (c *checker) mayBeFoundOut(shard int, at int64) bool {
+	lacks := func(at int64) bool {
+		t := c.termAt(at)
+		return shard >= len(t.Shards) || count(t.Shards[shard], func(b string) bool { return c.sure(b, at) || c.isOnlyFlaky(b, at) }) < t.Signers
+	}
+	awaitsSeal := func(p *Poll) bool {
+		return p.Job.GetKeyed() != nil && int(p.Job.Requested.Shard) == shard && p.Close <= at+seenWithin && at < cmp.Or(p.Job.Sealed.GetTimeMs(), p.Job.Final.GetTimeMs())
+	}
+	return lacks(at) && (c.during(at-silence, at, lacks) >= silence/2 || slices.ContainsFunc(c.Polls, awaitsSeal))
+}
+
+// isOnlyFlaky is true of a node whose one fault is that its connections break now and then. A probe tries again.
+func (c *checker) isOnlyFlaky(node string, at int64) (flaky bool) {
+	for _, s := range c.Strikes {
+		if s.From <= at && at <= s.To && slices.Contains(s.Nodes, node) {
+			if flaky = strings.HasPrefix(s.Name, "flaky-"); !flaky {
+				return false
+			}
+		}
+	}
+	return flaky && !c.in(node, at, "dead", "paused", "cut")
 }
 
 // soldWhereItWorks gives sound gateways W until their next probe of a shard, and W for that to fail: P62.

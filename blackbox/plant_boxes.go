@@ -103,6 +103,22 @@ var boxLies = []lie{
 	}},
 	{"a request refused with Q boxes live", "sound request", func(h *History, p *Poll, c *Cast, t *Transfer) { refuseAsFull(h, p, 5, h.Signers) }},
 	{"a request refused for lack of boxes, before edition 5", "sound request", func(h *History, p *Poll, c *Cast, t *Transfer) { refuseAsFull(h, p, 4, 0) }},
+	{"a request refused for flaky links", "sound request", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		refuseAsFull(h, p, 5, 0)
+		for _, span := range h.Spans {
+			span.Kind = "doubt"
+		}
+		h.Strikes = []*Strike{{Name: "flaky-shard", Nodes: h.Shards[0], To: forever}}
+	}},
+	{"a request refused for an instant without boxes", "sound request", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		refuseAsFull(h, p, 5, 0)
+		refusal := &h.Polls[len(h.Polls)-1].Answers[0]
+		refusal.Sent, refusal.Done = h.Calm+60_000, h.Calm+60_100
+		h.Polls[len(h.Polls)-1].Close = h.Calm + 120_000
+		for _, span := range h.Spans {
+			span.From, span.To = refusal.Sent-500, refusal.Sent-400
+		}
+	}},
 	{"a poll sold into a dead shard", "had been out", func(h *History, p *Poll, c *Cast, t *Transfer) {
 		killBoxes(h, 5, h.Signers-1)
 		p.Job.Requested.TimeMs = p.Close
