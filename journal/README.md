@@ -36,6 +36,8 @@ before this repository and is not in it.
 | [work-at-the-boxes](work-at-the-boxes.md) | how dealings and shares reach the ledger through a box, and why the first build collapsed under overload |
 | [the-cost-of-a-close](the-cost-of-a-close.md) | the messages that a close can do without, the line's places, and what stands between it and its limit |
 | [keys-under-overload](keys-under-overload.md) | why edition 5 made fewer keys than 3.1 on full processors, and where a close spends them |
+| [cheaper-keys](cheaper-keys.md) | huge pages, faster hashing and shorter queues; why the rest of a key is flat |
+| [twenty-thousand-open](twenty-thousand-open.md) | requests beside a long line, and a replica's locks and garbage at a large close |
 | [checkers-allowances](checkers-allowances.md) | which of the checkers' allowances were taken back, and why the rest stay |
 | [a-gateways-evidence](a-gateways-evidence.md) | how a gateway shows that it served through a close, and what it cannot show |
 | [replicas-in-edition-5](replicas-in-edition-5.md) | the index and the relay, a long line for draws, the applying thread, and syncs in a row |

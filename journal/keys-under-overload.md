@@ -56,7 +56,7 @@ Three pairs, with the cores swapped in the second. A run of CI shared those core
 
 In the third, two polls were drawn 9 s before their close, took no dealing, and ended as `KeyGenTimeout` with all ten members named, though those were running. None did so in 3.1. The logs were not kept. The cause is [inferred below](#why-live-members-were-named-inferred).
 With the cores to itself, and not in a pair, edition 5 completed 300 at 640 ms and 14.5 s, and 3.1 completed 300 at 572 ms and 9.2 s.
-**So here a poll still costs about an eighth more than in 3.1, and its tally is slower.** In that close one box checked 1,867 shares where its part was 1,350, since members send copies after 2 s. That is not mended.
+**So here a poll still costs about an eighth more than in 3.1, and its tally is slower.** In that close one box checked 1,867 shares where its part was 1,350, since members send copies after 2 s. [Later changes](cheaper-keys.md#boxes-apart-on-full-processors) bring the cost level.
 
 ## Why live members were named (inferred)
 
