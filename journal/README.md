@@ -26,6 +26,7 @@ before this repository and is not in it.
 | [elections](elections.md) | seats, budgets and breakdowns in the tools, and real ballots cast through them |
 | [founding-defaults](founding-defaults.md) | the signers, capacities and HTTPS that a new network gets |
 | [parties](parties.md) | founding over the network, names, and who may be drawn in a small one |
+| [parties-trial](parties-trial.md) | that guide followed by somebody who did not build it, and a review |
 | [rules-state-machine](rules-state-machine.md) | what the rules keep, and how they are checked |
 | [rows-in-the-replica](rows-in-the-replica.md) | how a replica stores rows and takes beats and totals, and how the log is followed |
 | [witness-for-a-timeout](witness-for-a-timeout.md) | what the log must show before members are blamed |
