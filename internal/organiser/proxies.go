@@ -120,17 +120,31 @@ func (d *Desk) SetProxyRules(id string, most uint32, endsMs int64) error {
 
 func isMeetingOver(p *Poll) bool { return p.Standing.ProxiesEndMs <= time.Now().UnixMilli() }
 
-// endLapsedProxies lets a motion that is open finish first.
-func (d *Desk) endLapsedProxies(ctx context.Context, p *Poll) error {
+// haveProxiesLapsed lets a motion that is open finish first.
+func (d *Desk) haveProxiesLapsed(p *Poll) (bool, error) {
 	if !p.IsRoll || p.Stage() != Voting || !isMeetingOver(p) || p.IsBeingAmended() || d.config.Registrar != nil {
-		return nil
+		return false, nil
 	}
 	if givers, err := d.db.Members.List(p, store.Givers); err != nil || len(givers) == 0 {
-		return err
+		return false, err
 	}
 	open, err := pollsUnderWay(d.db.Tables, p)
-	if err != nil || slices.ContainsFunc(open, func(p *Poll) bool { return p.InMeeting }) {
+	return err == nil && !slices.ContainsFunc(open, func(p *Poll) bool { return p.InMeeting }), err
+}
+
+// endLapsedProxies decides in its own turn, since a proxy may have been given, or the end moved, since p was read.
+func (d *Desk) endLapsedProxies(ctx context.Context, p *Poll) error {
+	if mayHave, err := d.haveProxiesLapsed(p); !mayHave {
 		return err
 	}
-	return d.As(staff.Person{Name: staff.Nobody.Name, Role: staff.Deputy}).EndProxies(ctx, p.ID)
+	d.acting.Lock()
+	defer d.acting.Unlock()
+	p, err := d.db.Polls.Get(p.ID)
+	if err != nil {
+		return err
+	}
+	if have, err := d.haveProxiesLapsed(p); !have {
+		return err
+	}
+	return d.As(staff.Person{Name: staff.Nobody.Name, Role: staff.Deputy}).amendInTurn(ctx, p.ID, rollchange.Request{Delegate: &rollchange.Delegation{}}, nil)
 }

@@ -266,6 +266,20 @@ func TestProxiesEndWithTheMeeting(t *testing.T) {
 	})
 }
 
+// The desk reads all its rows, and then tends one after another.
+func TestARowThatWasReadBeforeAProxyDoesNotEndIt(t *testing.T) {
+	inClub(t, func(o *office, _ *bubble.Network) {
+		front := o.makeRollCalmly()
+		before, err := o.db.Polls.Get(front)
+		o.must(err)
+		o.must(o.Delegate(o.Context(), front, rollchange.Delegation{Giver: "Cy Lée", Holder: "bo@example.org"}))
+		o.tend(o.Context(), before)
+		if all, err := o.Proxies(front); err != nil || len(all.Held) != 1 {
+			t.Errorf("the proxies are %+v: %v", all, err)
+		}
+	})
+}
+
 func TestMailGoesInEachLanguageAndProxiesToTheirHolder(t *testing.T) {
 	o, _ := newLoneOffice(t)
 	o.must(o.Import(o.id, "list.csv", []byte("no,name,email,lang,Branch\n1,Ann,ann@example.org,FR,Quai\n2,Bo,bo@example.org,en,Dock\n3,Cy,cy@example.org,cy,Pier\n")))
