@@ -94,3 +94,13 @@ func TestTheConsoleWritesSkipsAndForetellsGroups(t *testing.T) {
 	}
 	page.click(input("q1", 1), input("q2", 1))
 }
+
+func TestTheConsoleSkipsByAMotionsAnswer(t *testing.T) {
+	o := newSmallOffice(t, devnet.Config{})
+	o.click("#add-question")
+	o.fill("q0-kind", "motion", "q0-against-text", "Keep the hall", "q1-text", "At what price?", "q1-options", "Low\nHigh")
+	o.click("#q1-skip")
+	if offered := evaluate[string](o.tab, `[...document.querySelectorAll("[id^=q1-if0-]")].map((tick) => tick.labels[0].textContent.trim()).join()`); offered != "For,Keep the hall,Abstain" {
+		t.Errorf("it offers %q", offered)
+	}
+}

@@ -10,7 +10,7 @@ export const skippable = ["pick", "scale", "number"];
 
 /** @param {Question} question */
 const textsOf = (question) => (question.kind === "motion" && !question.options
-  ? [["for", "For"], ["against", "Against"], ["abstain", "Abstain"]].map(([side, word]) => question[side]?.text ?? (question[side] || word))
+  ? [["for", "For"], ["against", "Against"], ["abstain", "Abstain"]].map(([side, word]) => (question[side]?.text ?? question[side]) || word)
   : (question.options ?? []).map((option) => option.text ?? option));
 
 /**
