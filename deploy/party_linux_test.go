@@ -200,7 +200,9 @@ func TestPartiesGuide(t *testing.T) {
 	}
 	find(`(Calls itself +"Shed")`, host.organise("operator", "name", "Shed", "--keys", host.path("operator/keys")))
 	host.organise("audit", "log")
-	find(`(files match)`, host.organise("pages", "check", newcomer.url()))
+	for _, p := range []*party{host, newcomer} { // whose pages must name the newcomer
+		find(`(files match)`, host.organise("pages", "check", p.url()))
+	}
 }
 
 // checkPackaging has the real tools read the party's files, and finds each of the dashboard's metrics where Prometheus would look.

@@ -30,6 +30,7 @@ All are mended in it.
 | Found | Now |
 |---|---|
 | `pages check` passed a page whose gateways had been changed, to a stranger's or to `javascript:`, or whose keepers had. It passed one that named the lost party. A page's links to results lead to those gateways | It compares both with the settings in force, so it needs a gateway. A gateway's page passes only at a listed URL |
+| After a handover, every gateway's voting page left the newcomer out, and called one keeper unnamed. It went by the first era's replicas. The stricter check found this, and so failed the guide's test | It goes by the present era |
 | `--link-to vote.example.org` made links with no scheme, after the poll was paid for | Refused first |
 
 Any change to a script or to a file of sentences was noticed already, as was a missing one.

@@ -73,4 +73,7 @@ func TestAGatewaysPageFollowsTheNames(t *testing.T) {
 			t.Errorf("the page does not name %s", name)
 		}
 	}
+	if now.Alone = true; !strings.Contains(get(handler, "/vote", nil).Body.String(), `"founded_alone":true`) {
+		t.Error("the page follows only the names")
+	}
 }

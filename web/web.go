@@ -18,8 +18,8 @@ import (
 	"io/fs"
 	"net/http"
 	"path"
+	"reflect"
 	"regexp"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -51,7 +51,7 @@ func Handler(briefGenesis, key []byte, keepers func() genesis.Keepers) http.Hand
 	var latest atomic.Pointer[prepared]
 	vote := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		now, p := keepers(), latest.Load()
-		if p == nil || p.keepers.Unnamed != now.Unnamed || !slices.Equal(p.keepers.Names, now.Names) {
+		if p == nil || !reflect.DeepEqual(p.keepers, now) {
 			told := given{Genesis: string(briefGenesis), Key: hex.EncodeToString(key), Keepers: now}
 			p = &prepared{now, lazily(func() *file { return page("vote", "'none'", told) })}
 			latest.Store(p)

@@ -51,8 +51,10 @@ func (p *Path) Agenda(ctx context.Context, request *api.GetAgendaRequest) (*api.
 // Settings returns the proof of the latest that the gateway has read.
 func (p *Path) Settings() (*api.LogProof, error) { return p.polls.settingsProof(), p.Ready() }
 
-// Keepers returns those whom the latest settings name.
-func (p *Path) Keepers() genesis.Keepers { return p.env.Genesis.KeepersUnder(p.polls.latest()) }
+// Keepers returns those of the present era, as the latest settings name them.
+func (p *Path) Keepers() genesis.Keepers {
+	return p.env.Network.Era().Network.KeepersUnder(p.polls.latest())
+}
 
 // HasCopy reports whether [Path.OpenPoll] can satisfy every voter without the ledger.
 func (p *Path) HasCopy(id uint64) bool {
