@@ -1059,3 +1059,8 @@ with one poll each replace three with several. The assertion is the same, and th
 
 `TestALongLineOfRequestsIsJoinedAndPaidForOnce` failed once on starved cores: its last step found no long line. It filled the line once, with 400 polls, and about a hundred are drawn in ten seconds even when no member works.
 It now fills the line to 500 before each step. A second reader found that the filling would hide a second poll from the step before, so it counts its own polls too.
+
+## A liar whose own machine went first
+
+`TestALiarAndADeadReplicaHideNoPoll` failed once, after its checks: "replica-2 ended: use of closed network connection". The test's end closed the liar's inner network while it killed the nodes, and the liar lost that race.
+The nodes are now killed first. No check has changed.

@@ -116,6 +116,9 @@ func (r *run) maskAnswers(replica int, public net.Listener, lies func(*mask)) ne
 // inside returns a liar's own machine, across which nothing takes any time.
 func (r *run) inside() *memnet.Host {
 	network := memnet.New(0)
-	context.AfterFunc(r.t.Context(), network.Close)
+	r.t.Cleanup(func() {
+		r.Network.Kill() // first, or the liar would end by itself for want of its listener
+		network.Close()
+	})
 	return network.NewHost()
 }
