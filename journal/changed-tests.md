@@ -1064,3 +1064,10 @@ It now fills the line to 500 before each step. A second reader found that the fi
 
 `TestALiarAndADeadReplicaHideNoPoll` failed once, after its checks: "replica-2 ended: use of closed network connection". The test's end closed the liar's inner network while it killed the nodes, and the liar lost that race.
 The nodes are now killed first. No check has changed.
+
+## Two of the ledger's tests at a load of 200
+
+- `TestAReplicaPassesOnOnlyTheTrueWork` wanted no sum while all boxes lied, and got one. We infer that an earlier call to the boxes had run out of time, so that the replica had added the true dealings up and kept their sum. The step with three liars now comes first.
+- `TestAWatchAmongManyPollsWaitsItsTurn` made its polls faster than they were drawn, and was rightly refused. They now have a draw window.
+
+No check has changed.

@@ -280,7 +280,7 @@ func TestAWatchAmongManyPollsWaitsItsTurn(t *testing.T) {
 	c.register(3)
 	inParallel(t, limit.PerRequest/cost.PerOpenJob+1, 32, func(int) error {
 		spec := c.spec(c.now().Add(time.Hour))
-		spec.KeygenWindowMs = time.Hour.Milliseconds()
+		spec.KeygenWindowMs, spec.DrawWindowMs = time.Hour.Milliseconds(), time.Hour.Milliseconds()
 		_, err := c.submit(c.signed(c.treasury, &api.Write{Action: &api.Write_Request{Request: spec}}, nil))
 		return err
 	})

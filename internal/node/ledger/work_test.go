@@ -129,6 +129,15 @@ func TestAReplicaPassesOnOnlyTheTrueWork(t *testing.T) {
 		}))
 	}
 
+	// This comes first, since a replica that has once added the true dealings up keeps their sum.
+	lies(1, 2, 3)
+	_, err := c.client.GetSlices(hedge.Pin(c.ctx, 0), summed)
+	wantRefusal(t, "a sum that no two boxes agree on, of false dealings", err, api.Reason_REASON_UNAVAILABLE)
+	_, err = c.client.GetSlices(hedge.Pin(c.ctx, 0), dealt)
+	wantRefusal(t, "false slices", err, api.Reason_REASON_UNAVAILABLE)
+	_, err = c.client.GetBlobs(hedge.Pin(c.ctx, 0), blobs)
+	wantRefusal(t, "false dealings", err, api.Reason_REASON_UNAVAILABLE)
+
 	var proved []byte
 	for liar := range uint32(3) {
 		lies(liar + 1)
@@ -141,14 +150,6 @@ func TestAReplicaPassesOnOnlyTheTrueWork(t *testing.T) {
 			t.Errorf("while box %d lies, the sum is wrong", liar+1)
 		}
 	}
-
-	lies(1, 2, 3)
-	_, err := c.client.GetSlices(hedge.Pin(c.ctx, 0), summed)
-	wantRefusal(t, "a sum that no two boxes agree on, of false dealings", err, api.Reason_REASON_UNAVAILABLE)
-	_, err = c.client.GetSlices(hedge.Pin(c.ctx, 0), dealt)
-	wantRefusal(t, "false slices", err, api.Reason_REASON_UNAVAILABLE)
-	_, err = c.client.GetBlobs(hedge.Pin(c.ctx, 0), blobs)
-	wantRefusal(t, "false dealings", err, api.Reason_REASON_UNAVAILABLE)
 
 	lies(1, 2)
 	if sum := must(only(c.world, 0, c.client.GetSlices, summed)).Slices; !bytes.Equal(sum[0], proved) {
