@@ -89,3 +89,8 @@ That took the audit of `outages`' largest poll from 78 s to 24, and is not in th
 **With nothing down the p99 was 1.42 s, which misses the target.** It is under 1 s only if the times after the gateway's and the keeper's return are left out too. The three gateways that we looked at were at most 36% busy.
 
 All these runs took 308 of the 316 core-hours.
+
+## Version 4
+
+**The question, written before the cluster.** Now that [a voter waits at two gateways at most](voters-wait-at-two.md), does `nation` pass with the 32 gateways with which it collapsed? And what holds the large poll's boxes at 55%?
+Making its ballots alone takes over 300 cores. A part of it would not fill the replicas, or keep the large poll's share of the load.
