@@ -112,3 +112,60 @@ while its applying thread ran for a fifth of the time. So the new leader stamped
 **Wrong guess:** that the thread stood in line behind hundreds of watches that had been woken together. The wait for a processor was mostly 12 ms, so having them take turns was not built.
 
 3. **With those changes, does it pass?** The cluster is the same.
+
+## The third run passed, in 29 s
+
+It ran at 7a38248f, on the same kinds of machine, for 95 core-hours. Besides the changes above, a box now gives a slow ledger each total once, and the observer's watch is brief. The changes were not measured one by one.
+**All 20,000 polls had checked tallies within 29.1 s. That passes, and misses the aim of 20 s.** Its replicas were luckier too: their hosts took 6% of the close, against 15%.
+
+The checker found no violation, and all five faults landed. No poll failed or waited for a threshold, and 400 drawn at random were audited in full.
+Of 369,482 voters 471 were lost, none of them owed a receipt: the earliest sent 1.1 s before the close, where 1.32 s is owed. **3,335 results warned of voters shut out, and 2,886 of those had lost nobody.**
+
+| From the first close to the last tally | Seconds |
+|---|--:|
+| It took | 30.1 |
+| The limit: closes spread over 1 s, and 8.5 round trips. The shares' cryptography is 0.4 s of 418 cores, and fits within that | 1.7 |
+| The limit as built: the time for which the busiest role, the replicas, was busy, and those round trips | 14.4 |
+
+| Seconds from the close, or for a key from its request | Polls: half, 90%, last | Shards: half, 90%, last | Operators' machines |
+|---|--:|--:|--:|
+| Key | 2.1, 2.6, 5.9 | 4.3, 5.9, 5.9 | 4.3, 5.2, 5.6 |
+| Seal | 0.04, 2.5, 6.1 | 5.5, 6.1, 6.1 | |
+| Total | 11.2, 19.9, 25.3 | 19.7, 25.3, 25.3 | |
+| Shares logged | 12.9, 21.0, 28.4 | 21.3, 28.4, 28.4 | 28.3, 28.4, 28.4 |
+| Result | 12.9, 21.0, 28.7 | 21.3, 28.7, 28.7 | |
+| Checked tally | 13.7, 21.4, 29.1 | 21.6, 29.1, 29.1 | |
+
+| A single request, s | Typical | The slowest 1% |
+|---|--:|--:|
+| A key | 2.1 | 3.3 |
+| A receipt | 0.74 | 2.0 |
+| A tally | 13.7 | 26.8 |
+
+| Share of their cores, until 90% of the tallies | Computing | Sending | On disk | Taken by the host | Waiting | Of that, while polls awaited a seal; a total; shares; the check |
+|---|--:|--:|--:|--:|--:|--:|
+| Replicas, one of them dead for 20 s | 33 | 19 | 1 | 6 | 41 | 1; 32; 5; 3 |
+| Boxes | 17 | 17 | 1 | 9 | 56 | 2; 43; 7; 4 |
+| Operators | 15 | 12 | 1 | 7 | 64 | 2; 48; 8; 4 |
+| Gateways | 12 | 14 | 0 | 11 | 63 | 2; 48; 9; 5 |
+| Observers | 13 | 10 | 0 | 4 | 74 | 2; 56; 10; 5 |
+
+Until 90% of the keys, no role was busy for over 29% of the time.
+
+**Machines mostly waited, and polls waited for their totals.** That wait is the boxes' line, which lets only so many polls be between their total and their end. About 1,500 were, each for 1.6 s, so about 900 ended a second.
+A longer line would not give much more, since the replicas are next. The busiest machine among them was 77% busy, with 5.5 cores for its process, and sent 4.3 Gbit/s. The three that lived worked for about 15 ms a poll between them.
+
+**The last were last because of a fault.** Seven shards ended together. The eighth had lost a box, so each of its other three had to sign every total and hold every share. It had 54% of the last tenth of the polls, and ended over 7 s later.
+The last tenth had no more ballots, no larger committees and no more dead members than the rest. The leader's death cost about 2 s.
+
+A poll's whole life cost all nodes 1.1 s of CPU, with its 18 ballots. The close was 105 ms of that. A replica kept 103 KB for each poll.
+**A replica peaked at 3.2 GB,** where the manual gave 2 GiB, a gateway at 3.6 GB, a box at 2.0 GB, and the busiest operator, with 1,518 seats, at 0.96 GB.
+
+**Default windows would add time for the dead gateway.** With these, of a minute, a seal awaits a failed gateway's voters for no time at all. With ten minutes it would wait 27 s of served time from that gateway's lapse.
+This one lapsed a second before the close and was back at 16 s after it, so polls with a voter missing would have been sealed about 16 s later. That is by the rule, and was not run.
+
+## What stands in the way of 20 s
+
+- The shard with a dead box. Without it the last tally would have come at about 22 s.
+- The replicas' 15 ms a poll, which no number of shards divides. XXX Members could get the total from their carrier.
+- All three runs stand alone, on hosts that differ. The second shows that a replica with half of its processors can stall the whole close, and the third did not test that again.
