@@ -169,3 +169,7 @@ This one lapsed a second before the close and was back at 16 s after it, so poll
 - The shard with a dead box. Without it the last tally would have come at about 22 s.
 - The replicas' 15 ms a poll, which no number of shards divides. XXX Members could get the total from their carrier.
 - All three runs stand alone, on hosts that differ. The second shows that a replica with half of its processors can stall the whole close, and the third did not test that again.
+
+## One shard against two
+
+4. **With boxes the limit, do two shards tally 1.7 times as many polls a second as one?** Six cores of one machine could not say, for the reason below. So each box gets a machine of one core, and the other nodes get 48 cores.
