@@ -133,6 +133,7 @@ before this repository and is not in it.
 | [version-2-many-machines](version-2-many-machines.md) | the figures of version 2's day, rushes, poll of a million and power cuts |
 | [the-day-on-shards](the-day-on-shards.md) | the whole day on the new path, how shards scale, and real power cuts |
 | [nation](nation.md) | 50,000 ballots a second, and its rehearsals |
+| [version-3-many-machines](version-3-many-machines.md) | the figures of version 3's day, `nation`, shards and power cuts |
 | [federation](federation.md) | 20,000 polls that close in one second, on many machines, and where their time goes |
 | [version-1-performance](version-1-performance.md) | version 1's figures on one machine, its ledger's benchmarks and its soaks |
 | [version-2-proof-costs](version-2-proof-costs.md) | what each of version 2's proofs cost, with and without vector instructions |

@@ -153,7 +153,7 @@ Of 369,482 voters 471 were lost, none of them owed a receipt: the earliest sent 
 Until 90% of the keys, no role was busy for over 29% of the time.
 
 **Machines mostly waited, and polls waited for their totals.** That wait is the boxes' line, which lets only so many polls be between their total and their end. About 1,500 were, each for 1.6 s, so about 900 ended a second.
-A longer line would not give much more, since the replicas are next. The busiest machine among them was 77% busy, with 5.5 cores for its process, and sent 4.3 Gbit/s. The three that lived worked for about 15 ms a poll between them.
+A longer line would not give much more, since the replicas are next. The busiest machine among them was 77% busy, with five cores for its process, and sent 4.3 Gbit/s. The three that lived worked for about 15 ms a poll between them.
 
 **The last were last because of a fault.** Seven shards ended together. The eighth had lost a box, so each of its other three had to sign every total and hold every share. It had 54% of the last tenth of the polls, and ended over 7 s later.
 The last tenth had no more ballots, no larger committees and no more dead members than the rest. The leader's death cost about 2 s.
@@ -161,13 +161,13 @@ The last tenth had no more ballots, no larger committees and no more dead member
 A poll's whole life cost all nodes 1.1 s of CPU, with its 18 ballots. The close was 105 ms of that. A replica kept 103 KB for each poll.
 **A replica peaked at 3.2 GB,** where the manual gave 2 GiB, a gateway at 3.6 GB, a box at 2.0 GB, and the busiest operator, with 1,518 seats, at 0.96 GB.
 
-**Default windows would add time for the dead gateway.** With these, of a minute, a seal awaits a failed gateway's voters for no time at all. With ten minutes it would wait 27 s of served time from that gateway's lapse.
-This one lapsed a second before the close and was back at 16 s after it, so polls with a voter missing would have been sealed about 16 s later. That is by the rule, and was not run.
+**Default windows would add time for the dead gateway.** With these, of a minute, a seal awaits a failed gateway's voters for no time at all. With any default window it waits 27 s of served time from that gateway's lapse.
+This one lapsed a second before the close, so each poll with a voter missing would have been sealed about 27 s later. That is by the rule, and was not run.
 
 ## What stands in the way of 20 s
 
 - The shard with a dead box. Without it the last tally would have come at about 22 s.
-- The replicas' 15 ms a poll, which no number of shards divides. XXX Members could get the total from their carrier.
+- The replicas' 15 ms a poll, which no number of shards divides. Its profile is flat: watches take a sixth, and signatures, writing files and applying about a tenth each.
 - All three runs stand alone, on hosts that differ. The second shows that a replica with half of its processors can stall the whole close, and the third did not test that again.
 
 ## One shard against two

@@ -77,7 +77,7 @@ We stopped it there, to keep enough for a smaller run. So no poll was tallied, a
 ## A quarter
 
 `nation-quarter` has the same polls, operators and faults, with a quarter of the voters, 4 shards and 20 gateways. It ran once, with the same build and settings, on 496 cores, for 64 core-hours. **It passed,** with all four faults landed.
-[The manual](../docs/many-machines.md#the-whole-day) has its figures. There was time to audit only 60 polls, drawn at random. Here and in `outages` the lab's auditor was built to fetch 1,024 ballots at once, and not 192.
+[The manual](version-3-many-machines.md#the-whole-day) has its figures. There was time to audit only 60 polls, drawn at random. Here and in `outages` the lab's auditor was built to fetch 1,024 ballots at once, and not 192.
 That took the audit of `outages`' largest poll from 78 s to 24, and is not in the product.
 
 | Seconds | 45–70 | 70–90 | 90–100 | 100–120 | 120–133 | 133–150 | 150–165 | 165–195 |
@@ -94,3 +94,48 @@ All these runs took 308 of the 316 core-hours.
 
 **The question, written before the cluster.** Now that [a voter waits at two gateways at most](voters-wait-at-two.md), does `nation` pass with the 32 gateways with which it collapsed? And what holds the large poll's boxes at 55%?
 Making its ballots alone takes over 300 cores. A part of it would not fill the replicas, or keep the large poll's share of the load.
+
+**It fails again, less steeply.** It ran once, at ff1531a2, on 1,312 cores for 196 core-hours: the same replicas, boxes and gateways, with eight machines for the operators and 64 for the voters.
+Prices and capacity were relaxed, as the lab does by default, boxes had `--reserve-gib 1`, and gateways `--rate 0`. All four faults landed.
+The polls were sealed at their last moment, 30 s after the close, with about two million voters waiting, and results began to come. We stopped there, so **the checker has not seen it.**
+
+| | |
+|---|---|
+| It took | over 230 s, for about 5.8 million of the 7.8 million receipts |
+| The limit | the 200 s in which the voters come. At the 2.6 ms that a ballot cost a gateway here, 256 cores could take twice the peak |
+| Half, 90% and the last of the receipts | 131 s; never; never |
+
+The rest is from ten of the 64 voters' machines, and leaves out those who never had an answer. Waits are outside the large poll.
+
+| Seconds | What began | Receipts a second | In the large poll | Median wait; p99 | Gateways tried |
+|---|---|--:|--:|--:|--:|
+| 20 to 30 | | 19,800 | 310 | 0.92; 1.6 | 1.0 |
+| 45 to 70 | 41,000 a second | 39,900 | 320 | 1.2; 4.4 | 1.2 |
+| 80 to 100 | 51,000, and a gateway down | 36,100 | 4,700 | 2.6; 17 | 1.6 |
+| 100 to 120 | a keeper down, whose replica led | 31,300 | 4,100 | 8.7; 28 | 1.9 |
+| 120 to 150 | it is back, and then 41,000 again | 31,300 | 4,600 | 17; 41 | 2.0 |
+| 150 to 165 | the next leader down | 28,400 | 3,100 | 23; 50 | 3.0 |
+| 165 to 200 | | 20,000 | 1,200 | 35; 69 | 8.8 |
+| 200 to 230 | the close | 4,600 | 160 | 58; 104 | 11 |
+
+| Share of their cores, from 80 to 100 s | Computing | Sending | On disk | Taken by the host | Waiting |
+|---|--:|--:|--:|--:|--:|
+| Gateways | 35 | 22 | 0 | 16 | 27 |
+| The large poll's boxes | 24 | 23 | 1 | 19 | 34 |
+| Other boxes | 15 | 15 | 1 | 12 | 58 |
+| The leader | 41 | 19 | 0 | 0 | 40 |
+| Voters | 54 | 16 | 0 | 9 | 21 |
+
+**The gateways are the limit, and they leave processors idle.** From 80 s to the close the median gateway took 3.2 to 3.4 of its eight cores, whatever it was offered, and none of the 32 took over 4.1.
+One took 3.4 with 2% taken by its host and 36% idle, while 508 of its 512 connections waited for a turn to be read. So we take the turns themselves for the cause, [as once before](bugs/turns-to-read-leave-processors-idle.md). That is inferred, and was not reproduced on one machine.
+Each read takes a place in `limit.Queue`, an upload makes about ten, and a look gives out at most 32. Looks come about once a millisecond, and sooner only when no goroutine at all waits for a processor.
+That would allow some 30,000 reads a second, which is about what came. A place for each request, and not for each read, is the first thing to try.
+
+**That is also why the large poll's boxes are half idle:** they are sent no more. At that time its voters' median wait was 6.0 s, and that of the other shards' was 3.8 to 5.4. By a voter's first gateway it went up to 24 s.
+
+**The last were last because of their gateways.** Before any fault, the hosts took 18% of the gateways' time, and up to 56% of one's. Ten gateways then had a p99 of 7 to 31 s, where the next four had about 3.
+
+- The bound of two gateways held until about 150 s. Once receipts were over 20 s late, voters went on to nine, and receipts fell again.
+- The leader sent 530 MB a second and the followers about 40, which we take to mean that all 88 gateways and boxes read the log from it. That is near the most that these machines were seen to send.
+- Under the overload `GetFates` took 18% of the leader's time.
+- The lab was a limit too: from 80 s on, a hundredth of the voters left 4 s late or more.

@@ -52,7 +52,7 @@ Voters have since been made slow to try a fifth gateway (60606aba). No run at th
 
 ## The day
 
-One run, straight after the third rehearsal, with its build and machines. **It passed,** with all 39 faults landed; [the manual](../docs/many-machines.md#the-whole-day) has the figures. The record was 1.25 GB, and the check took 301 s and 21 GB on two cores.
+One run, straight after the third rehearsal, with its build and machines. **It passed,** with all 39 faults landed; [the manual](version-3-many-machines.md#the-whole-day) has the figures. The record was 1.25 GB, and the check took 301 s and 21 GB on two cores.
 Boxes had `--reserve-gib 1`.
 
 - **The machine of box 67 vanished** between 1,000 and 1,100 s or so. A new one began empty at 1,362 s, and was level six minutes later. We did not tell the checker, so nothing was excused for it.

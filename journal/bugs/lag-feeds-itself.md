@@ -1,6 +1,6 @@
 # Gateways that lag get more requests, and so lag more
 
-**Narrowed in version 3.1, and [mended in version 4](../voters-wait-at-two.md) up to the loads given there.** It broke the promise that overload costs only time.
+**Narrowed in version 3.1, and [mended in version 4](../voters-wait-at-two.md) up to the loads given there. `nation` [still fails](../nation.md#version-4).** It broke the promise that overload costs only time.
 
 **Showed.** In [`nation`](../nation.md#the-whole), with 32 gateways of eight cores. They were 35 to 50% busy at 41,000 ballots a second, and about 70% once one poll's voters had to wait.
 Then the leader's keeper died. Receipts fell for the rest of the run, to about 14,000 a second, even after the load was back to 41,000. Boxes were by then about a fifth busy.
