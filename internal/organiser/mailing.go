@@ -8,8 +8,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/organiser/staff"
 )
 
-// The outbox sends links only to the addresses on the roll. But whoever runs its server sees them, and so does a site
-// that a message's wording puts before {link}. So the log has the server and the wording, before either is used.
+// The outbox sends links only to the addresses on the roll. But whoever runs its server sees them, and a message's
+// wording could talk a member into giving theirs away. So the log has the server and the wording, before either is used.
 
 // SetMail is [outbox.Outbox.SetMail], for an owner.
 func (d *Desk) SetMail(m outbox.Mail) error {

@@ -120,9 +120,24 @@ func Compose(p *store.Poll, links Links, waiting store.Waiting, v store.Voter) p
 // givers stands for their names, which are then never searched for placeholders.
 const givers = "{*givers}"
 
+// setApart begins each link with a space or a line. Joined to what comes before, it could be the end of another site's
+// address, and a tap would hand that site the link with nothing counted in the log.
+func setApart(text string) string {
+	var apart strings.Builder
+	for i := range len(text) {
+		isLink := strings.HasPrefix(text[i:], "{link}") || strings.HasPrefix(text[i:], "{second_link}")
+		if isLink && i > 0 && text[i-1] != ' ' && text[i-1] != '\n' {
+			apart.WriteByte(' ')
+		}
+		apart.WriteByte(text[i])
+	}
+	return apart.String()
+}
+
 // Fill puts a poll's and a voter's details into a text of some language.
 func Fill(p *store.Poll, text store.Text, language string, v store.Voter, link, second string) post.Message {
 	spec, words, say := p.Job.Spec(), WordsFor(p, language), Translator(p, language)
+	text.Subject, text.Body = setApart(text.Subject), setApart(text.Body)
 	var paragraphs []string
 	for paragraph := range strings.SplitSeq(strings.ReplaceAll(text.Body, words.OnlyTotals, words.Opened(p)), "\n\n") {
 		lacks := func(field string, isThere bool) bool { return !isThere && strings.Contains(paragraph, field) }

@@ -4,6 +4,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
 
 func TestARollCannotAddMarkup(t *testing.T) {
@@ -22,5 +25,18 @@ func TestADateInMailHasItsOffset(t *testing.T) {
 	shanghai := time.Date(2027, time.March, 1, 4, 27, 0, 0, time.FixedZone("CST", 8*3600))
 	if got := shanghai.Format(DateFormat); got != "Monday 1 March 2027 at 04:27 (UTC+08:00)" {
 		t.Error(got)
+	}
+}
+
+func TestNoWordingMakesALinkPartOfAnotherAddress(t *testing.T) {
+	const link, second, site = "https://a.example/vote#one", "https://b.example/vote#two", "https://spy.example/?to="
+	voter := store.Voter{Member: store.Member{Voter: roll.Voter{Name: site}}}
+	for _, wording := range []string{site + "{link}", site + "{second_link}", "{name}{link}", site + "\r{link}", site + "\u200b{link}", "{link}{link}"} {
+		m := Fill(new(store.Poll), store.Text{Subject: wording, Body: wording}, "en", voter, link, second)
+		for _, text := range []string{m.Subject, m.Body} {
+			if last := text[strings.LastIndex(text, " ")+1:]; last != link && last != second {
+				t.Errorf("%q is sent as %q", wording, text)
+			}
+		}
 	}
 }
