@@ -326,3 +326,38 @@ func TestMailGoesInEachLanguageAndProxiesToTheirHolder(t *testing.T) {
 		t.Errorf("the giver got %+v", m)
 	}
 }
+
+func TestAHolderIsRemindedWhileAProxysVoteIsDue(t *testing.T) {
+	inClub(t, func(o *office, _ *bubble.Network) {
+		front, ctx := o.makeRollCalmly(), o.Context()
+		o.id = o.motion(front)
+		o.must(o.Launch(ctx, o.id, funds))
+		number := o.await(isOpen).Number
+		reminded := func() (count int64) {
+			o.must(o.db.Transact(func(tx *store.Tables) (err error) {
+				if count, err = tx.Messages.QueueReminders(o.id); err == nil {
+					err = tx.Messages.DropWaiting(o.id)
+				}
+				return err
+			}))
+			return count
+		}
+		o.must(errors.Join(o.voteIn(number, o.link(0)), o.voteIn(number, o.link(1))))
+		o.must(o.Delegate(ctx, front, rollchange.Delegation{Giver: "Cy Lée", Holder: "bo@example.org"}))
+		awaitVoters := func(count int) {
+			o.await(func(Status) bool {
+				voted, err := o.Voters(o.id, "voted", "")
+				return err == nil && len(voted) == count
+			})
+		}
+		if awaitVoters(2); reminded() != 1 {
+			t.Error("the holder, who has cast only their own vote, is not reminded")
+		}
+		_, proxy, _ := strings.Cut(o.link(1), organising.ProxyMark)
+		proxy, _, _ = strings.Cut(proxy, "~")
+		o.must(o.voteIn(number, organising.VotePath+proxy))
+		if awaitVoters(3); reminded() != 0 {
+			t.Error("the holder is reminded with no vote left to cast")
+		}
+	})
+}

@@ -46,7 +46,7 @@ func (t Messages) QueueInvitations(p *Poll) error {
 	if err != nil {
 		return err
 	}
-	_, err = t.queue(p.ID, KindInvitation, "NOT v.voted AND "+neverInvited, KindInvitation)
+	_, err = t.queue(p.ID, KindInvitation, unvoted, neverInvited, KindInvitation)
 	return err
 }
 
@@ -60,7 +60,7 @@ func (t Messages) InviteNewLink(p *Poll, voter uint32) error {
 
 // InviteAgain queues one voter's invitation, unless they have a message waiting.
 func (t Messages) InviteAgain(poll string, voter uint32) error {
-	if _, err := t.queue(poll, KindInvitation, "v.id = ? AND ifnull(m.state, '') != 'waiting'", voter); err != nil {
+	if _, err := t.queue(poll, KindInvitation, anyVote, "v.id = ? AND ifnull(m.state, '') != 'waiting'", voter); err != nil {
 		return err
 	}
 	return t.hurry(poll, voter)
@@ -71,25 +71,30 @@ func (t Messages) hurry(poll string, voter uint32) error {
 	return exec(t.s, "UPDATE messages SET time_ms = ? WHERE poll = ? AND voter = ? AND state = 'waiting'", hurried, poll, voter)
 }
 
-// QueueReminders passes over a voter who has voted, or has a message waiting, or whose address was refused. It returns how many it queued.
+// QueueReminders passes over a voter who has no vote left to cast, or has a message waiting, or whose address was refused. It returns how many it queued.
 func (t Messages) QueueReminders(poll string) (int64, error) {
-	return t.queue(poll, KindReminder, "NOT v.voted AND ifnull(m.state, '') NOT IN ('waiting', 'failed')")
+	return t.queue(poll, KindReminder, unvoted, "ifnull(m.state, '') NOT IN ('waiting', 'failed')")
 }
 
+// These say of which votes a message tells.
+const anyVote, unvoted = "true", "NOT v.voted"
+
 // queue adds a message for the voters v who have an address and meet a condition, in which m is their latest message.
-func (t Messages) queue(poll, kind, condition string, args ...any) (int64, error) {
+// They must also have a vote of some sort in the poll, which may be their own or a proxy.
+func (t Messages) queue(poll, kind, vote, condition string, args ...any) (int64, error) {
 	if err := t.skipUsedIDs(); err != nil {
 		return 0, err
 	}
-	switch outsiders, err := t.outsiders(poll); {
-	case err != nil:
+	outsiders, err := t.outsiders(poll)
+	if err != nil {
 		return 0, err
-	case len(outsiders) > 0:
-		condition, args = condition+" AND v.grouping NOT IN (SELECT value FROM json_each(?))", append(args, asJSON(outsiders))
 	}
+	vote += " AND v.grouping NOT IN (SELECT value FROM json_each(?3) WHERE value IS NOT NULL)"
 	result, err := t.s.Exec(`INSERT INTO messages (kind, poll, voter, serial)
-		SELECT ?, v.poll, v.id, v.serial FROM voters v LEFT JOIN messages m ON m.id = (`+latestMessage+`)
-		WHERE v.poll = ? AND v.email != '' AND `+condition+` ORDER BY v.id`, append([]any{kind, poll}, args...)...)
+		SELECT ?1, v.poll, v.id, v.serial FROM voters v LEFT JOIN messages m ON m.id = (`+latestMessage+`)
+		WHERE v.poll = ?2 AND v.email != ''
+			AND (`+vote+` OR v.id IN (SELECT holder FROM voters v WHERE poll = ?2 AND holder IS NOT NULL AND `+vote+`))
+			AND `+condition+` ORDER BY v.id`, append([]any{kind, poll, asJSON(outsiders)}, args...)...)
 	if err != nil {
 		return 0, err
 	}
