@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/organiser/actions"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/organiser/staff"
@@ -145,6 +146,10 @@ func (d *Desk) logChange(tx *store.Tables, p *Poll, plan rollchange.Plan) error 
 		default:
 			counts.Replaced++
 			told = append(told, old[0].Label()+" gets a new link")
+		}
+		if p.Standing != nil && len(old) > 0 && old[0].Weight > 0 && now.Weight > 0 && now.Weight != old[0].Weight {
+			decimals := p.Standing.Decimals
+			told = append(told, fmt.Sprintf("%s weighs %s in place of %s", now.Label(), count.Format(now.Weight, decimals), count.Format(old[0].Weight, decimals)))
 		}
 	}
 	switch u := plan.Issuing; {

@@ -96,6 +96,17 @@ func TestAProxyIsCountedWhereverItGoes(t *testing.T) {
 	})
 }
 
+func TestTheLogSaysThatAWeightWasChanged(t *testing.T) {
+	inClub(t, func(o *office, _ *bubble.Network) {
+		o.makeRollCalmly()
+		o.must(o.As(deputy).AmendMember(o.Context(), o.id, 1, &rollchange.Renewal{Weight: 40, VotesMayShow: true}))
+		last, err := o.LogEntries(o.id, true, 0, 1)
+		if o.must(err); !strings.Contains(last[0].Detail, "weighs 40 in place of 1") {
+			t.Errorf("the log says %+v", last[0])
+		}
+	})
+}
+
 func TestAReplacementThatIsRefusedIsNotCounted(t *testing.T) {
 	inClub(t, func(o *office, n *bubble.Network) {
 		o.makeRollCalmly()
