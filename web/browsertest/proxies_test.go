@@ -185,3 +185,66 @@ func TestAHolderCastsAGiversOwnContestsInTheirLanguage(t *testing.T) {
 	o.click("#tab-turnout")
 	o.await(".tiles", "2 of 4")
 }
+
+func TestAHolderIsShownEveryContestThatAwaitsAGiver(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the console is a process of its own, where the race detector does not look")
+	}
+	o := newSmallOffice(t, devnet.Config{})
+	o.visit("#/")
+	o.click("#new-roll")
+	o.await("h1", "Untitled roll")
+	o.click("#more")
+	o.fill("poll-title", "The union", "poll-committee", "3")
+	o.click("#tab-import")
+	o.upload("file", o.file("members.csv", []byte("name,email,group\nAnn,ann@example.org,North\nBo,bo@example.org,South\nCy,cy@example.org,South\nDi,di@example.org,South\n")))
+	o.await("#import", "Next: launch")
+	o.launchAsItIs()
+	roll := "#/poll/" + strings.Split(o.hash(), "/")[2]
+	// give returns the links of those who still have one.
+	give := func(giver, holder string, isFirst bool) []string {
+		o.visit(roll + "/proxies")
+		o.click("#new-proxy", "#proxy-other_polls_too")
+		if isFirst {
+			o.fill("proxy-ends", time.Now().Add(48*time.Hour).Format("2006-01-02T15:04"))
+		}
+		o.fill("proxy-giver", giver+"@example.org", "proxy-holder", holder+"@example.org")
+		o.click("#give-proxy")
+		o.await("table", giver+"@example.org")
+		o.click("#tab-invitations")
+		defer os.Remove(filepath.Join(o.downloads, "poll-1-links.csv"))
+		return o.savedLinks()
+	}
+	links := give("bo", "ann", true)
+
+	o.click("#tab-meeting", "#new-election-on-roll", "#more")
+	o.fill("poll-title", "Elections", "poll-min_ballots", "1")
+	o.click("#add-each-0", "#c0-remove", "#confirm")
+	o.await("#c0", "Seat for South")
+	o.await("body:not(:has(dialog[open]))", "")
+	o.click("#c0")
+	o.fill("c0-q0-options", "Eve\nFinn")
+	o.launchAsItIs()
+
+	holder := o.browser.incognito(t, "").open(t, phone, links[0])
+	holder.await("h1", "Elections")
+	holder.wantTexts(contestTitles, "Proxy for Bo · Seat for South")
+	holder.click(input("c0-q0", 0))
+	holder.encrypt()
+	holder.cast()
+	holder.awaitScreen("counted")
+
+	// One who has voted is then given a proxy.
+	voter := o.browser.incognito(t, "").open(t, phone, links[1])
+	voter.click(input("c0-q0", 1))
+	voter.encrypt()
+	voter.cast()
+	voter.awaitScreen("counted")
+	later := give("di", "cy", false)[1]
+	voter.do(chromedp.Navigate("about:blank"), chromedp.Navigate(later))
+	voter.wantTexts(contestTitles, "Proxy for Di · Seat for South")
+	voter.click(input("c1-q0", 1))
+	voter.encrypt()
+	voter.cast()
+	voter.awaitScreen("counted")
+}

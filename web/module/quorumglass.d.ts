@@ -106,6 +106,8 @@ export interface Programme {
   sort(items: AgendaItem[]): { entries: Entry[]; unsorted: AgendaItem[] };
   /** The election in which a poll has been learnt to be one of the member's contests. */
   electionOf(id: number): Election | undefined;
+  /** The member's own contests, if any, in another member's election, once one of its polls has been learnt. */
+  partOf(election: Election): Election | undefined;
   /** A poll's record, if learn fetched it in the last few seconds. */
   justFetched(id: number): Poll | undefined;
 }

@@ -77,6 +77,11 @@ export class Programme {
     return poll?.admits(this.#voter) ? election : undefined;
   }
 
+  /** @param {Election} election */
+  partOf(election) {
+    return this.#elections.get(election.id)?.election;
+  }
+
   /** @param {number} id */
   justFetched(id) {
     const known = this.#known.get(id);

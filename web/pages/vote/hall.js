@@ -8,7 +8,7 @@ import { isBusySending, setHall } from "./frame.js";
 import { agenda, titleOfEntry } from "./meeting.js";
 import { followWhileShown } from "./news.js";
 import { opening, refused, unreachable } from "./screens.js";
-import { addressOf, Drawer, offeredPolls, pastPolls, rememberOffered, stateAt, withPastPolls } from "./storage.js";
+import { addressOf, offeredPolls, pastPolls, rememberOffered, stateAt, withPastPolls } from "./storage.js";
 import { fetchTexts } from "./texts.js";
 import { lookupWaitMs } from "./visit.js";
 
@@ -44,9 +44,6 @@ export class Hall {
   #booth;
   #boothPoll = 0;
   #isInElection = false;
-  /** @type {((value?: unknown) => void) | undefined} */
-  #onFirstList;
-  #firstList = new Promise((resolve) => (this.#onFirstList = resolve));
   /** Settles once the booth is known to be one poll's or an election's. @type {Promise<void> | undefined} */
   #opening;
   #isCutOff = false;
@@ -68,7 +65,7 @@ export class Hall {
     this.#pass = pass;
     this.#person = person;
     this.#proxies = proxies;
-    this.#programme = network.programme(pass);
+    this.#programme = proxies.programme;
   }
 
   /** @param {Poll} [poll] the one that the address names, if any */
@@ -85,7 +82,6 @@ export class Hall {
   /** @param {AgendaItem[]} items */
   async #hear(items) {
     [this.#listed, this.#isCutOff] = [items, false];
-    this.#onFirstList?.();
     this.#booth?.hear(items);
     // A poll that has its key is fetched at once anyway, and its booth is given this record.
     await this.#programme.learn(items.filter(({ stage }) => stage === "Voting"), items);
@@ -185,12 +181,9 @@ export class Hall {
   /** There is none unless the link holds proxies. @type {(id: number, given?: Poll) => Promise<Sitting | undefined>} */
   async #sittingOf(id, given) {
     if (!this.#proxies.areHeld) return undefined;
-    const election = this.#programme.electionOf(id);
-    const fetching = given ?? this.#programme.justFetched(id) ?? this.#network.poll(id, { onRetry: unreachable });
-    // A page that is loaded at a contest's address has no list yet, and a giver's contests are found in that.
-    const [poll] = await Promise.all([fetching, election && this.#firstList]);
+    const poll = given ?? this.#programme.justFetched(id) ?? (await this.#network.poll(id, { onRetry: unreachable }));
     if (poll.stage === "Voting") await Promise.race([this.#proxies.check(), pause(lookupWaitMs)]);
-    return this.#proxies.areHeld ? this.#proxies.sittingOf(poll, election, this.#listed) : undefined;
+    return this.#proxies.areHeld ? this.#proxies.sittingOf(poll, this.#programme.electionOf(id)) : undefined;
   }
 
   /** @type {(id: number, known: {poll?: Poll, isNew?: boolean}, sitting?: Sitting) => void} */
@@ -223,9 +216,9 @@ export class Hall {
 
   /** The polls that await this link's vote. */
   #due() {
-    /** @type {(item: AgendaItem, isElection?: boolean) => boolean} */
-    const awaits = ({ id, stage, opensMs }, isElection) => stage === "Voting" && opensMs <= now() && (!this.#hasVoted(id) || (!isElection && this.#proxies.areDueIn(id)));
-    return (this.#items ?? []).filter(({ polls, isElection }) => !this.#isWithdrawn && polls.some((item) => awaits(item, isElection)));
+    /** @param {AgendaItem} item */
+    const awaits = ({ id, stage, opensMs }) => stage === "Voting" && opensMs <= now() && this.#proxies.receiptsIn(id).includes(false);
+    return (this.#items ?? []).filter(({ polls }) => !this.#isWithdrawn && polls.some(awaits));
   }
 
   /** A booth learns this from its poll. The list has only the roll to go by. */
@@ -243,11 +236,6 @@ export class Hall {
   }
 
   /** @param {number} poll */
-  #hasVoted(poll) {
-    return new Drawer(this.#network, { ...this.#holder, poll }).hasVoted();
-  }
-
-  /** @param {number} poll */
   #addressOf(poll) {
     return addressOf({ ...this.#holder, poll });
   }
@@ -259,7 +247,7 @@ export class Hall {
     setHall({ address: isAway && this.#addressOf(this.#holder.poll), due, isCutOff: this.#isCutOff, isWithdrawn: this.#isWithdrawn });
     if (isAway) return;
     this.#checkLink();
-    const hasVoted = (/** @type {Entry} */ { isWhole, polls }) => isWhole && polls.every(({ id }) => this.#hasVoted(id));
+    const hasVoted = (/** @type {Entry} */ { isWhole, polls }) => isWhole && polls.every(({ id }) => this.#proxies.receiptsIn(id)[0]);
     const lineOf = (/** @type {Entry} */ entry) => ({ ...entry, address: this.#addressOf(entry.id), hasVoted: hasVoted(entry), isDue: allDue.includes(entry) });
     agenda(this.#items?.map(lineOf), this.#unsorted.length > 0, () => this.#person.leave());
   }

@@ -39,7 +39,7 @@ async function start() {
   const usePass = () => (person = new Holder(network, holder, opened, cameBack));
   const enterHall = (poll) => {
     person.watchForOthers(Boolean(opened) && !cameBack);
-    hall = new Hall(network, holder, pass, person, new Proxies(network, holder, proxies, person));
+    hall = new Hall(network, holder, pass, person, new Proxies(network, holder, pass, proxies, person));
     return hall.enter(poll);
   };
   const onStandingRoll = (roll) => (roll.hasIssued(pass) ? enterHall() : Promise.reject(new Refusal("Ineligible", `roll ${roll.id} has no such pass`)));

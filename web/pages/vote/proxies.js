@@ -3,16 +3,18 @@
 
 import { readPass } from "../../module/quorumglass.js";
 import { say } from "../common/say.js";
+import { Programmes } from "./programmes.js";
 import { Drawer } from "./storage.js";
 
-/** @import { AgendaItem, Contest, Election, Network, Poll, Voter } from "../../module/quorumglass.js" */
+/** @import { Contest, Election, Network, Poll, Voter } from "../../module/quorumglass.js" */
 
-/** @typedef {{voter: Voter, pass: string, name: string, programme: ReturnType<Network["programme"]>, isWithdrawn?: boolean}} Giver */
+/** @typedef {{voter: Voter, pass: string, name: string, isWithdrawn?: boolean}} Giver */
 /** @typedef {Contest & {whose?: () => string, giver?: Giver, isAlone?: boolean}} Vote is one member's, in a contest or in a poll that stands alone. */
 /** @typedef {Pick<Election, "title" | "description"> & {contests: Vote[]}} Sitting is all that one screen casts. */
 
 export class Proxies {
   #network;
+  #holder;
   #person;
   /** @type {Giver[]} */
   #givers = [];
@@ -20,17 +22,20 @@ export class Proxies {
   /**
    * @param {Network} network
    * @param {Voter} holder
+   * @param {string} ownPass
    * @param {{pass: string, name: string}[]} held
    * @param {import("./holder.js").Holder} person
    */
-  constructor(network, holder, held, person) {
+  constructor(network, holder, ownPass, held, person) {
     this.#network = network;
+    this.#holder = { voter: holder, pass: ownPass };
     this.#person = person;
     for (const { pass, name } of held) {
       const voter = readPass(pass);
       const isNew = voter.poll === holder.poll && voter.serial !== holder.serial && !this.#givers.some((giver) => giver.voter.serial === voter.serial);
-      if (isNew) this.#givers.push({ voter, pass, name, programme: network.programme(pass) });
+      if (isNew) this.#givers.push({ voter, pass, name });
     }
+    this.programme = new Programmes(network, () => [this.#holder, ...this.#inForce]);
     person.showProxies(() => this.#inForce.map(nameOf));
   }
 
@@ -49,28 +54,25 @@ export class Proxies {
     }));
   }
 
-  /** Whether a poll that stands alone awaits any of them. @param {number} poll */
-  areDueIn(poll) {
-    return this.#inForce.some(({ voter }) => !new Drawer(this.#network, { ...voter, poll }).hasVoted());
+  /** Whether this device has a receipt in a poll, for each of the link's votes in it. The holder's own comes first. @param {number} poll */
+  receiptsIn(poll) {
+    return this.programme.membersIn(poll).map(({ voter }) => new Drawer(this.#network, { ...voter, poll }).hasVoted());
   }
 
   /**
-   * In an election a giver may have other contests than the holder.
-   * @type {(poll: Poll, election: Election | undefined, listed: AgendaItem[]) => Promise<Sitting>}
+   * A giver may have other polls and contests than the holder, who may have none.
+   * @type {(poll: Poll, election: Election | undefined) => Sitting}
    */
-  async sittingOf(poll, election, listed) {
-    const givers = this.#inForce;
+  sittingOf(poll, election) {
     const whose = (/** @type {Giver} */ giver) => ({ giver, whose: () => say("proxy.for", { name: nameOf(giver) }) });
     const own = { whose: () => [say("proxy.own"), this.#person.name].filter(Boolean).join(": ") };
+    const votes = [{ member: this.#holder, more: own }, ...this.#inForce.map((giver) => ({ member: giver, more: whose(giver) }))];
     if (!election) {
-      return { title: poll.title, description: poll.description, contests: [own, ...givers.map(whose)].map((more, place) => ({ ...more, place, title: poll.title, poll, isAlone: true })) };
+      const admitted = votes.filter(({ member }) => poll.admits(member.voter));
+      const contests = (admitted.length > 0 ? admitted : votes).map(({ more }, place) => ({ ...more, place, title: poll.title, poll, isAlone: true }));
+      return { title: poll.title, description: poll.description, contests };
     }
-    const theirs = await Promise.all(givers.map(async (giver) => {
-      await giver.programme.learn(listed, listed);
-      const same = giver.programme.sort(listed).entries.map((entry) => giver.programme.electionOf(entry.id)).find((other) => other?.id === election.id);
-      return (same?.contests ?? []).map((contest) => ({ contest, more: whose(giver) }));
-    }));
-    const all = [...election.contests.map((contest) => ({ contest, more: own })), ...theirs.flat()];
+    const all = votes.flatMap(({ member, more }) => (this.programme.of(member).partOf(election)?.contests ?? []).map((contest) => ({ contest, more })));
     // A contest's poll may be found later.
     const contests = all.map(({ contest, more }, place) => ({ ...more, place, title: contest.title, get poll() { return contest.poll; } }));
     return { title: election.title, description: election.description, contests };

@@ -19,12 +19,13 @@ import { headOf } from "./desk.js";
 export const titlesOf = (desks) => desks.map(({ title }, i) => [i > 0 && " · ", quoted(title)]);
 
 /** @type {(desk: Desk) => Fate} */
-function fateOf({ view, poll }) {
+function fateOf({ view, poll, contest }) {
   /** @type {(screen: string, tone: string, key: string) => Fate} */
   const worded = (screen, tone, key) => ({ screen, tone, heading: say(key), lead: say(`${key}.text`) });
   const failed = (/** @type {any} */ which) => ({ screen: "failed", tone: "warn", heading: say("failed"), lead: whyFailed(which) });
   switch (view.name) {
     case "receipt": {
+      if (contest.giver && view.kind === "relinked" && !poll.failure) return worded(view.kind, "plain", "proxy.cast");
       const [heading, lead] = wordsOfReceipt(view.kind, view.receipt, /** @type {any} */ (view));
       return poll.failure ? failed(poll) : { screen: view.kind, tone: isGood(view.kind) ? "good" : "plain", heading: say(heading), lead: say(lead, { serial: String(view.receipt.serial) }) };
     }
