@@ -219,6 +219,7 @@ before this repository and is not in it.
 | [one-core-for-rolls](one-core-for-rolls.md) | one planner for both kinds of roll, one owner of the SQL, and one way to pay |
 | [member-numbers](member-numbers.md) | who is who on a real roll, and what spreadsheets do to numbers |
 | [proxies](proxies.md) | a proxy as a replaced link, and how it ends |
+| [a-homeowners-meeting](a-homeowners-meeting.md) | a trial of roles, proxies and attendance by somebody who built none of them |
 | [translations-and-pictures](translations-and-pictures.md) | translating by text and not by position, and shrinking photographs |
 | [standing-rolls](standing-rolls.md) | a roll in the organiser's store, stale copies, and ten million members |
 | [election-of-contests](election-of-contests.md) | launching many polls once, finding them again, one ballot for a member, and moves between constituencies |

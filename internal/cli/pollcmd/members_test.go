@@ -7,9 +7,11 @@ import (
 	"image/png"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quorumglass/quorumglass/internal/cli/clitest"
 	"github.com/quorumglass/quorumglass/internal/cli/command"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 const unionsExport = "\ufeffNo,Prénom,Nom,Courriel,Région,Langue,Adresse,Mobile\n" +
@@ -104,4 +106,18 @@ func TestAUnionsOwnExportFromImportToProxies(t *testing.T) {
 	s.Refused(command.ExitRefused, "AlreadyVoted", "vote --poll 2 "+byMember(s, "back.csv")["003"]["link"]+" Ada")
 	s.Run("poll close 2")
 	s.Says("results 2 --wait --json", `"option":"Ada","total":2}`, `"option":"Bram","total":1}`)
+}
+
+func TestBugAProxyOutlastsItsMeetingWithCommandsAlone(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	s := clitest.New(t)
+	s.Write("units.csv", "unit,name\n1,Ann\n2,Bo\n3,Cy\n")
+	s.Run("roll create units.csv --title Owners --member-column unit --credentials links.csv")
+	s.Run("poll create --roll-id 1 --kind motion --title Later --closes 7d --min-ballots 1")
+	s.Run("roll proxy 1 1 2 --open-polls-too --credentials proxy.csv")
+	s.Run("roll proxy 1 --until 2s")
+	time.Sleep(2 * time.Second) // the meeting is then over
+	s.Refused(command.ExitRefused, "Revoked", "vote --poll 2 "+byMember(s, "proxy.csv")["1"]["link"]+" for")
 }
