@@ -156,3 +156,22 @@ func TestClosingALobbyClosesThoseWhoWait(t *testing.T) {
 		})
 	})
 }
+
+// Those who never begin their handshakes fill the pool behind the lobby, from one address, from the voter's own, or from one each.
+func TestSilentConnectionsKeepNobodyInALobby(t *testing.T) {
+	for _, from := range []func(int) int{func(int) int { return 1 }, func(int) int { return 2 }, func(i int) int { return 10 + i }} {
+		runLobby(t, 10, func(t *testing.T, l *crowdedLobby) {
+			for i := range 100 {
+				l.dial(from(i))
+				l.wantAdmitted(t, from(i))
+			}
+			time.Sleep(stale)
+			l.dial(2, 3, 4)
+			time.Sleep(stale)
+			l.wantAdmitted(t, 2, 3, 4)
+			if _, turnedAway := l.input.TakeDelay(time.Minute); turnedAway {
+				t.Error("somebody was turned away")
+			}
+		})
+	}
+}
