@@ -41,6 +41,7 @@ Any change to a script or to a file of sentences was noticed already, as was a m
 - **Dead stake.** With 21 of 40 operators dead, polls were refused. `--dormant-after 1m` ended that 41 s after it was submitted, and all 40 could be drawn again on their return.
 - **An upgraded network.** One of 3.1 was upgraded, and `parties-only` dismissed 8 of its 12 operators, with three polls open, one replica down and another killed at once. All three completed. The commands of 3.1 voted, read results and audited them.
 - **Full disks,** two of ext4 and two of tmpfs, with all of each party's folder on one. With only votes coming, the boxes refused first, and all 120 were counted once there was room. Large requests then filled the ledger. It gave results and a receipt for 40 s, and took writes 1 s after the room came. The second time all four replicas were killed while full. No confirmed request was lost. A test now cuts the power while only tables or snapshots wait.
+- **Replicas stay alike.** Random changes of `parties-only` and `dormant-after` were added to a scratch copy of the random histories, which restore a replica before every entry. No replica differed in 20. Five first tripped the check that a refused command changes nothing, since outsiders are dismissed at the start of the next entry; they passed with a tick after each change. A reset with loss was only read, and not run, with these settings.
 - **Founding.** By reading, no host can show other names under one id: the id covers the keepers' keys, and each signs one list. A stale replica at `party admit` yields a charter whose settings number the rules refuse. Mistyped invitations and names got clear errors. Every secret's file has mode 600.
 
 ## What is left
