@@ -45,6 +45,44 @@ A spare still goes uncalled 3 s after the total, so promise 4 is as it was. Oper
 **The line.** With 320 polls inside, each took a second, so every delay of 250 to 400 ms ran out, for every poll. It now takes the first round's time as its measure. Taking the quickest poll's instead would hold a network whose members are at many distances to its first places.
 Distant boxes begin with more places, or `rush-80` would need three rounds.
 
+## On a quiet machine
+
+32 AMD EPYC cores, with each build played by its own lab. The new one is 1dfb42d5, or just before it, and has that day's work on keys and ballots too. Every run passed: all polls completed, none waited for a threshold, and no owed voter was lost. Steal was at most 0.5%.
+
+| `rush`, in turns | 3.1 | Now | Ratio of medians | Target |
+|---|--:|--:|--:|--:|
+| Worst tally, s | 1.49, 1.56, 1.65 | 1.30, 1.03, 0.95 | 0.66 | 0.5, **missed** |
+| Median tally, s | 1.37, 1.48, 1.60 | 0.92, 0.69, 0.69 | 0.47 | |
+| All nodes' CPU, s | 498, 406, 415 | 440, 348, 349 | 0.84 | 0.7, **missed** |
+| Nodes' CPU for a close, ms | | 69, 55, 51 | | |
+| Worst wait for a key, s | 9.2, 5.8, 5.9 | 7.4, 5.2, 5.5 | 0.94 | |
+| Lost, none of them owed | 2, 2, 2 | 7, 2, 0 | | |
+
+**These two ran only once, and not in turns with 3.1,** whose figures are from other days.
+
+| | 3.1 | Now: median; worst tally, s | Target | Nodes' CPU: in all, s; a close, ms | Warned | Lost |
+|---|--:|--:|--:|--:|--:|--:|
+| `noon` | 15.4 to 24.9 | 4.2; 7.8 | 5, **missed** | 2,528; 58 | 542 | 1 |
+| `federation-tenth`, whose leader dies | 12.6 | 3.4; 5.9 | 6.3, met | 2,473; 70 | 418 | 6 |
+
+A replica kept 186 KB a poll in the second. Two earlier builds, under `perf`, closed a shortened `noon` in 9.9 and 12.5 s. The later of them had the more changes, but on its host the same proofs took a quarter longer. So one run says little.
+
+### Where the time goes
+
+| s, median and worst | To the seal | Total | First share | Threshold | Result | Checked | Limit, in all |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `rush`, the last run | 0; 0.2 | 0.23; 0.7 | 0.23; 0.6 | 0; 0.2 | 0; 0.2 | 0.04; 0.1 | about 0.25 |
+| `noon` | 0; 0.2 | 3.6; 7.2 | 0.32; 0.8 | 0; 0.9 | 0; 0.3 | 0.11; 0.4 | 1.6 |
+
+The wait for the total is the line, which moves as fast as processors end polls. In profiles of `rush` they were idle for its first 0.1 s, and its last polls had lost a combiner or three members, which cost up to 0.2 s more.
+
+**What stands in the way** is a flat 50 to 60 ms a poll at the nodes, three times the limit, and a fifth of the cores idle between wakings. This is the profile of one `rush`, in which the lab took 12 ms more.
+
+| ms a poll | In all | Proofs | HTTP/2, TLS and sockets | Watches | Disks | Scheduling and collection | Applying |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Replicas, with their boxes | 37 | 5 | about 11 | 2.6 | 3 | 3.6 | 1.7 |
+| Operators | 28 | 8 | about 4 | 3.6 | 4.8, since cut | 4.3 | |
+
 ## What 20,000 polls showed
 
 These came from the profiles of two runs of `federation` that failed, and were not measured by themselves.
