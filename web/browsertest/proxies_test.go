@@ -132,7 +132,8 @@ func TestARealRollInTwoLanguagesWithProxies(t *testing.T) {
 	o.await("main", "Nobody has given a proxy")
 }
 
-func TestAHolderCastsAGiversOwnContestsInTheirLanguage(t *testing.T) {
+// officeWithGroups has made a standing roll.
+func officeWithGroups(t *testing.T, members string) *office {
 	if testing.Short() {
 		t.Skip("the console is a process of its own, where the race detector does not look")
 	}
@@ -143,9 +144,14 @@ func TestAHolderCastsAGiversOwnContestsInTheirLanguage(t *testing.T) {
 	o.click("#more")
 	o.fill("poll-title", "The union", "poll-committee", "3")
 	o.click("#tab-import")
-	o.upload("file", o.file("members.csv", []byte("name,email,group\nAnn,ann@example.org,North\nBo,bo@example.org,South\nCy,cy@example.org,North\nDi,di@example.org,South\n")))
+	o.upload("file", o.file("members.csv", []byte("name,email,group\n"+members)))
 	o.await("#import", "Next: launch")
 	o.launchAsItIs()
+	return o
+}
+
+func TestAHolderCastsAGiversOwnContestsInTheirLanguage(t *testing.T) {
+	o := officeWithGroups(t, "Ann,ann@example.org,North\nBo,bo@example.org,South\nCy,cy@example.org,North\nDi,di@example.org,South\n")
 	o.click("#tab-proxies", "#new-proxy")
 	o.fill("proxy-ends", time.Now().Add(48*time.Hour).Format("2006-01-02T15:04"), "proxy-giver", "bo@example.org", "proxy-holder", "ann@example.org")
 	o.click("#give-proxy")
@@ -187,19 +193,7 @@ func TestAHolderCastsAGiversOwnContestsInTheirLanguage(t *testing.T) {
 }
 
 func TestAHolderIsShownEveryContestThatAwaitsAGiver(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the console is a process of its own, where the race detector does not look")
-	}
-	o := newSmallOffice(t, devnet.Config{})
-	o.visit("#/")
-	o.click("#new-roll")
-	o.await("h1", "Untitled roll")
-	o.click("#more")
-	o.fill("poll-title", "The union", "poll-committee", "3")
-	o.click("#tab-import")
-	o.upload("file", o.file("members.csv", []byte("name,email,group\nAnn,ann@example.org,North\nBo,bo@example.org,South\nCy,cy@example.org,South\nDi,di@example.org,South\n")))
-	o.await("#import", "Next: launch")
-	o.launchAsItIs()
+	o := officeWithGroups(t, "Ann,ann@example.org,North\nBo,bo@example.org,South\nCy,cy@example.org,South\nDi,di@example.org,South\n")
 	roll := "#/poll/" + strings.Split(o.hash(), "/")[2]
 	// give returns the links of those who still have one.
 	give := func(giver, holder string, isFirst bool) []string {
