@@ -20,7 +20,7 @@ There were four causes.
 
 | Choice | Why, and what was rejected |
 |---|---|
-| The lobby takes turns as one caller | First it waited for a lull, or 128 turns. By reckoning, one stranger who fetches pages would then have cut newcomers to a tenth of a core. The runs marked *first* below had that form |
+| The lobby takes turns as one caller | First it waited for a lull, or 128 turns. By reckoning, one stranger who fetches pages would then have cut newcomers to a tenth of a core. The run marked *first* below had that form, as did the one in the next paragraph |
 | One who has hung up is passed over | It costs a system call, where the handshake costs 0.4 ms. Only Linux says so |
 | When it is full of different callers, it stops accepting | TCP then puts the crowd off, for nothing. One who is turned away is back within a second. It never stops while a caller has over four places |
 | Past a wait of 5 s it draws lots | A line grows until it is as long as callers' patience, and then serves only those who are giving up. This was reasoned, and not seen. Every other turn still goes to the newest |
@@ -51,8 +51,16 @@ At the opening all 45,762 voters had receipts in 71 s, through 1.01 gateways eac
 
 At the close, receipts came at 70% of the best rate until it, and all but ended 5 s later. Three quarters of the voters had none. The gateways then stayed full with those. Both runs were cut off 100 s after the close. So neither has a time to the seal, or the checker's verdict.
 
-**Not run:** ten times the load, and the stalls of replicas and operators. Boxes were stalled for 45 s only with the *first* form, at a sixth of the best rate, and the backlog was gone in 45 s.
+**Not run:** ten times the load, and the stalls of replicas and operators.
 One more ramp is left out, since its host withheld half of the processors' time. It gave 229 against 107.
+
+Boxes were stalled for 45 s three times, and never at 70%. The last two runs had one core for the gateways, on a crowded machine.
+
+| Offered a second; the run's best | Afterwards |
+|---|---|
+| 160; 543, with the *first* form | The backlog was gone in 45 s |
+| 210; 509 | The rate was back in 10 s, and the backlog gone in 65 |
+| 350; 289, and the lab was 27 s late | **Receipts stayed between 44 and 176 a second.** Voters tried 1.9 gateways, and the lobby does not hold back those whose pauses end |
 
 | Unchanged workloads, two or three to a machine | Verdict | Lost; of those, owed | Worst tally, s |
 |---|---|--:|--:|
