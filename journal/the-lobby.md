@@ -85,6 +85,25 @@ At the best rate a voter costs the gateways 2.0 ms. These shares are from the op
 **The limit** is about 0.7 ms, by reckoning: the handshake's 0.4, signatures and a hash 0.1, and 0.2 for the fewest reads and writes and for encrypting 150 KB. So we are at three times it, and the rest is mostly Go's TLS and HTTP/2, which 3.1 pays too.
 That is why the ratio to 3.1 is worse with these voters than [with shared connections](crowds-on-real-nodes.md#cpu-for-a-ballot). Nothing was done for a ballot's CPU beyond the spared handshake, which both columns have.
 
+## Turns that waited for a timer
+
+In `nation`, gateways stopped at 3.4 of their eight cores, with all 512 connections waiting for a turn and a third of the machine idle.
+Each read takes a turn. The queue gives up to 32 at a look, which with timer slack is about once a millisecond, or at once if a reader finds no goroutine waiting for a processor.
+In eight profiles, over nine tenths of the time spent giving turns was the timer's. On many cores some woken handler is still waiting when the last reader asks, so the cap was about 29,000 reads a second.
+
+**A reader now has turns given while at most two goroutines wait for each other processor.** On one core that is as before. All the runs above are from before it.
+
+We tried it on a bare server of HTTP/2 behind the same listener. Another process kept eight uploads of 33 KB under way on each of 512 connections, and the handler hashed each twelve times. Runs took turns.
+
+| Uploads a second | Before | After |
+|---|--:|--:|
+| Five cores, and the handler yields between hashes | 7,900, 7,915, 7,582 | 11,089, 10,779, 9,662 |
+| The same: cores in use | 3.6, 4.0, 4.3 | 4.5, 4.5, 4.7 |
+| Four cores, with no yielding, and a bound of one for each processor | 7,015, 6,792, 6,725 | 7,015, 7,574, 6,968 |
+
+So this machine shows the stall only in part: it never fell to the timer's rate. **`nation` has not been run again,** and the gain there is unknown.
+A wrong guess was `procpace`, which grows from four processors at just 3.4 cores. Those gateways had all eight.
+
 ## What stands in the way
 
 - **Other polls' voters look like the crowd until their handshake.** To answer everybody at three times the load would take all of the gateways' time, and leave none for ballots. After the crowd has stopped coming, its retries in TCP still look new, if it overflowed the lobby. With 20,000 files a lobby has 4,490 places.

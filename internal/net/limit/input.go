@@ -3,6 +3,7 @@ package limit
 import (
 	"bytes"
 	"container/list"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,7 +36,8 @@ type Input struct {
 	Proxied bool
 
 	queue *Queue
-	// idle reports whether no goroutine waits for a processor.
+	// idle reports whether the other processors are about to run out of goroutines. It cannot wait until none is
+	// left: the handlers that reads have woken outlast those reads, so no reader would be there to see it.
 	idle   func() bool
 	ahead  atomic.Int64
 	trunks *semaphore.Weighted
@@ -54,7 +56,8 @@ type wait struct{ came, until time.Time }
 
 // NewInput returns one that waits in a queue.
 func NewInput(queue *Queue) *Input {
-	return &Input{queue: queue, idle: func() bool { return lag.Runnable() == 0 }, trunks: semaphore.NewWeighted(mostTrunks)}
+	idle := func() bool { return lag.Runnable() <= 2*(runtime.GOMAXPROCS(0)-1) }
+	return &Input{queue: queue, idle: idle, trunks: semaphore.NewWeighted(mostTrunks)}
 }
 
 // join returns nil if there is no need to wait. Each read takes a place, and an HTTP/2 request takes four or more.
