@@ -101,6 +101,7 @@ We tried it on a bare server of HTTP/2 behind the same listener. Another process
 | The same: cores in use | 3.6, 4.0, 4.3 | 4.5, 4.5, 4.7 |
 | Four cores, with no yielding, and a bound of one for each processor | 7,015, 6,792, 6,725 | 7,015, 7,574, 6,968 |
 
+A third of `crush`, on three cores, passed before and after. Its worst tally was 26 s and then 15, though the lab was late in the first.
 So this machine shows the stall only in part: it never fell to the timer's rate. **`nation` has not been run again,** and the gain there is unknown.
 A wrong guess was `procpace`, which grows from four processors at just 3.4 cores. Those gateways had all eight.
 
