@@ -173,3 +173,25 @@ This one lapsed a second before the close, so each poll with a voter missing wou
 ## One shard against two
 
 4. **With boxes the limit, do two shards tally 1.7 times as many polls a second as one?** Six cores of one machine could not say, for the reason below. So each box gets a machine of one core, and the other nodes get 48 cores.
+
+Each run closed 500 polls of 6 of 11 within 0.2 s, with 200 operators, four keepers, no added distance and no fault. They took turns on the same machines, at ff1531a2, for 12 core-hours. All six passed.
+
+| | One shard | Two |
+|---|--:|--:|
+| Polls tallied a second | 78, 78, 78 | 75, 74, 133 |
+| Share of the time that the boxes' cores were idle | 12, 19, 9% | 37, 32, 27% |
+| What a replica kept for a poll, KB | 143, 155, 159 | 154, 154, 154 |
+
+**The target of 1.7 times is missed:** one run reached it, and two gained nothing. In those two, all of the last tenth of the polls lay in one shard, which ended 2 s after the other.
+
+**Only two of each shard's four boxes were carriers,** by all signs. Like polls go to the shards in turn, and a poll prefers the box that its number gives, modulo the keepers. So one shard had the odd polls and the other the even.
+In the last run the boxes used 1.1, 1.6, 1.2 and 1.7 s of CPU in one shard, and 1.7, 1.2, 1.6 and 1.2 in the other. With four or eight shards, like polls would all prefer one box of their shard.
+A carrier on a slow machine then sets its shard's pace: in the second run the host took half of one's time. Hashing the number should mend it, for members, boxes, relays and gateways together. That was not built.
+`federation`'s polls differ in size, so they are not dealt out in strict turn.
+
+| Tried first, on six shared cores, with a core for each shard's boxes | One shard | Two | Why it says little |
+|---|--:|--:|---|
+| 300 polls, at 24bdc791 | 31, 30, 38 | 53, 41, 31 | The other nodes' four cores were full |
+| The same, with the boxes stopped for 20 ms in every 30, at 899ef253 | 8.8, 7.8, 7.2 | 9.5, 7.3, 8.8 | The pauses doubled a poll's cost at the boxes, and other work shared the cores |
+
+`federation-tenth` was not run beside version 3.1, for want of a quiet machine.
