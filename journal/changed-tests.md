@@ -1022,7 +1022,7 @@ The new one is sound, but about something else. It does not hold the form's wait
 - The sum's test is stricter. The refusal comes before the true sum is asked for again, so no cache can pass it.
 - The key window is **weaker, as promise 4 now is,** and is judged as the decryption window was. A fault on any one box excuses `LedgerUnavailable`. If edition 5 begins during a window, all of that window needs the boxes, though the rules count them only from then.
 - `NetworkFull` is **weaker, and wider than the rule.** The rule is intended, so the old check was wrong. But one instant is enough, and a box counts as not working if it is merely in doubt: on a flaky link, or starved, unless the run is `-strict`.
-  So a false refusal can pass under `flaky-shard`. The check in return sees only dead or paused boxes, and not the full disks that prompted the change. Before edition 5, and with Q sure boxes, it is as strict.
+  So a false refusal can pass under `flaky-shard`. The check in return sees only dead or paused boxes, and not the full disks that prompted the change. Before edition 5, and with Q sure boxes, it is as strict. It has [since been tightened](outside-check-13.md#the-checker).
 - Not listed above: f85fc58e strikes carriers sooner, which is harder on the product.
 
 ## Two small changes

@@ -93,7 +93,7 @@ These came from the profiles of two runs of `federation` that failed, and were n
 | Carriers said that they were stuck, so members uploaded to Q replicas, which could only ask the same boxes | A piece at n − Q + 1 stuck boxes stays there for 20 s. So many faulty boxes leave no quorum anyway |
 | A share was taken, its news came late, and the member uploaded it again | It waits six times as long if the ledger is swamped, and uploads to no replica that cannot answer in a rush |
 | 10 s before their deadline, all waiting polls were let in together | They keep their order while the line ends polls |
-| Half way through the window, every member of every waiting poll fetched it, with its proof | An operator fetches one in 4 s. This one showed on one core |
+| Half way through the window, every member of every waiting poll fetched it, with its proof | An operator fetches one in 4 s, and [more while it finds totals](outside-check-13.md#mended). This one showed on one core |
 
 ## When processors fall short
 
