@@ -68,11 +68,14 @@ Boxes were stalled for 45 s three times, and never at 70%. The last two runs had
 | `doors-open`, with four cores for the lab | **failed:** the lab sent late | 1; none | 3 |
 | with 14, on a host that withheld time | **failed:** the lab sent late, and a small poll lost an owed voter | 2; one | 14 |
 | with 14 | passed | 1; none | 10 |
-| `rush-4` | **failed:** a request with its own fee was not asked again with a draw window. That has been mended since, and not run again | 2; none | 4 |
+| with 14, and [earlier turns](#turns-that-waited-for-a-timer) | passed | 1; none | 10 |
+| `rush-4` | **failed:** a request with its own fee was not asked again with a draw window. | 2; none | 4 |
+| with that mended, and earlier turns | passed | 8; none | 4 |
 | `brownout`, two runs at once, on that host | **no verdict:** both were cut off after three minutes | | |
+| alone, with earlier turns | **no verdict:** 99 of 100 polls were complete 10 s after the close, and all ended. We cut it off at 205 s, while it audited | | |
 
 Their voters use plain HTTP, so the lobby has no part in them. `crush` and `doors-open` also passed once each before it. In `crush`, receipts no longer fell after the surge in two runs, and fell by a fifth for 20 s in the other. Small polls waited at most 2.0, 5.4 and 2.0 s.
-In the `doors-open` that passed they waited up to 14.6 s, while the crowd's uploads shared their connections. The owed voter's history was not kept, and a smaller run on a starved machine lost none who was owed.
+In both `doors-open` that passed they waited up to 15 s, while the crowd's uploads shared their connections. The owed voter's history was not kept, and a smaller run on a starved machine lost none who was owed.
 
 ## Where a gateway's time goes
 
@@ -91,7 +94,7 @@ In `nation`, gateways stopped at 3.4 of their eight cores, with all 512 connecti
 Each read takes a turn. The queue gives up to 32 at a look, which with timer slack is about once a millisecond, or at once if a reader finds no goroutine waiting for a processor.
 In eight profiles, over nine tenths of the time spent giving turns was the timer's. On many cores some woken handler is still waiting when the last reader asks, so the cap was about 29,000 reads a second.
 
-**A reader now has turns given while at most two goroutines wait for each other processor.** On one core that is as before. All the runs above are from before it.
+**A reader now has turns given while at most two goroutines wait for each other processor.** On one core that is as before. The runs above are from before it, unless they say so.
 
 We tried it on a bare server of HTTP/2 behind the same listener. Another process kept eight uploads of 33 KB under way on each of 512 connections, and the handler hashed each twelve times. Runs took turns.
 
