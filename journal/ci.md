@@ -244,3 +244,6 @@ The fourth took 676 s, and failed on [a race in `TestConsole`](changed-tests.md#
 
 So want of processors alone does not do it, and a slow disk comes near the minute. We infer that the lanes stalled their one disk; the failure itself was not reproduced. The test is unchanged.
 The race lane now keeps its data in memory, since the first lane runs the same tests on the disk. Packages that only compute, which used most of the processors, run at the lowest priority (`.ci/yield`).
+
+The first run after that shared the machine with other work, at a load of 100 to 290, and took 1,604 s. It failed on two tests that the day's changes had broken, on [three that a slow machine upset](changed-tests.md#a-liar-whose-own-machine-went-first),
+and on one of the keys folder's, which needs a real disk and now gets one.
