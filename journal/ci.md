@@ -247,3 +247,6 @@ The race lane now keeps its data in memory, since the first lane runs the same t
 
 The first run after that shared the machine with other work, at a load of 100 to 290, and took 1,604 s. It failed on two tests that the day's changes had broken, on [three that a slow machine upset](changed-tests.md#a-liar-whose-own-machine-went-first),
 and on one of the keys folder's, which needs a real disk and now gets one.
+
+The second had the machine to itself, and took 980 s. `TestARealRollInTwoLanguagesWithProxies` failed under the detector: after three quick choices of columns, a press on the import page did nothing.
+Each choice redrew the findings, so we infer that the button was replaced as it was pressed. Only the last choice now redraws them. The test is unchanged.

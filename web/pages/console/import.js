@@ -55,11 +55,17 @@ export async function importTab(context) {
   };
   const fit = fitNotice(path);
   let applying = Promise.resolve();
-  const apply = () => (applying = applying.then(async () => {
-    await saveOver(versions, `${path}/reading`, reading);
-    draw(await get(`${path}/roll`));
-    fit.refresh();
-  }).catch(report));
+  let asked = 0;
+  const apply = () => {
+    const mine = ++asked;
+    return (applying = applying.then(async () => {
+      await saveOver(versions, `${path}/reading`, reading);
+      const found = await get(`${path}/roll`);
+      if (mine !== asked) return; // these findings are out of date, and the next would replace a button as it was pressed
+      draw(found);
+      fit.refresh();
+    }).catch(report));
+  };
   const columns = [[0, "None"], ...first.top[0].Cells.map((cell, i) => [i + 1, cell ? `${i + 1}: ${cell.slice(0, 30)}` : `Column ${i + 1}`])];
   const savePlan = () => {
     applying = applying.then(() => saveOver(versions, `${path}/plan`, plan)).catch(report);
