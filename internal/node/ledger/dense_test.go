@@ -17,6 +17,7 @@ import (
 
 // requestDense requests polls that the rules accept, and whose records take far more memory
 // than bytes: each has 256 questions with no words. Each closes before it can have a key.
+// Drawing them takes all the processors, so its tests do not run beside others.
 func requestDense(c *cluster, polls int) {
 	// The clocks wait for the requests, which on a crowded machine would come after the close.
 	now := c.now()
@@ -36,7 +37,6 @@ func requestDense(c *cluster, polls int) {
 
 // Package wire refused what an honest replica then sent. The watch is the one that every gateway keeps.
 func TestDensePollsStopEveryWatchForGood(t *testing.T) {
-	t.Parallel()
 	c := newCluster(t, 1, func(g *genesis.Genesis) { g.Profile = "standard" })
 	c.register(11)
 	var newest atomic.Uint64
@@ -70,7 +70,6 @@ func TestDensePollsStopEveryWatchForGood(t *testing.T) {
 
 // The same polls spoil the list from which a member learns what to repair and to hand over.
 func TestDensePollsMakeListsUnreadable(t *testing.T) {
-	t.Parallel()
 	c := newCluster(t, 1, func(g *genesis.Genesis) { g.Profile = "standard" })
 	member := keyfile.Public(c.register(11)[0].key)
 	requestDense(c, 100)
@@ -86,7 +85,6 @@ func TestDensePollsMakeListsUnreadable(t *testing.T) {
 
 // A page that is cut short must lead on to the rest.
 func TestPagesOfDensePollsLeaveNoneOut(t *testing.T) {
-	t.Parallel()
 	const polls = 100
 	c := newCluster(t, 1, func(g *genesis.Genesis) { g.Profile = "standard" })
 	c.register(11)

@@ -151,6 +151,12 @@ func TestAReplicaPassesOnOnlyTheTrueWork(t *testing.T) {
 		}
 	}
 
+	lies(1, 2, 3) // boxes that have told the truth earn no trust
+	_, err = c.client.GetSlices(hedge.Pin(c.ctx, 0), dealt)
+	wantRefusal(t, "false slices", err, api.Reason_REASON_UNAVAILABLE)
+	_, err = c.client.GetBlobs(hedge.Pin(c.ctx, 0), blobs)
+	wantRefusal(t, "false dealings", err, api.Reason_REASON_UNAVAILABLE)
+
 	lies(1, 2)
 	if sum := must(only(c.world, 0, c.client.GetSlices, summed)).Slices; !bytes.Equal(sum[0], proved) {
 		t.Error("while no two boxes agree, the sum is wrong")
