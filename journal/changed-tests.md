@@ -1071,3 +1071,5 @@ The nodes are now killed first. No check has changed.
 - `TestAWatchAmongManyPollsWaitsItsTurn` made its polls faster than they were drawn, and was rightly refused. They now have a draw window.
 
 No check has changed.
+
+**Second reading.** The first is **weaker.** Its late refusal also showed that the replica had kept no sum, so it could now miss one that always adds the dealings up itself. The refusals of false slices and dealings are now checked both before and after the true answers.

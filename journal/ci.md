@@ -250,3 +250,6 @@ and on one of the keys folder's, which needs a real disk and now gets one.
 
 The second had the machine to itself, and took 980 s. `TestARealRollInTwoLanguagesWithProxies` failed under the detector: after three quick choices of columns, a press on the import page did nothing.
 Each choice redrew the findings, so we infer that the button was replaced as it was pressed. Only the last choice now redraws them. The test is unchanged.
+
+In the third, three tests of the ledger failed under the detector. Two made a hundred dense polls each at the same time, and their lone replicas lost the lead. The other's replica was too slow to stop.
+We infer want of processors: the package ran eight networks on four. It now has eight, and the tests of dense polls run alone. No check or limit has changed.

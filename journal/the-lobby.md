@@ -117,3 +117,17 @@ A wrong guess was `procpace`, which grows from four processors at just 3.4 cores
 - **A page's voter takes minutes over the form,** and a full pool closes their idle connection. They then wait in the lobby again. A resumed TLS session would show who has been here before.
 - **Plain HTTP has no lobby,** since its first bytes may be a stub. With 10,000 such voters in 8 s from one address, on one core of a machine whose load was 95, the accept queue stayed full. Five small polls lost 16 of their 20 voters, and all warned.
 - A flood over HTTP/2 is [as it was](bugs/waits-at-gateways-and-boxes.md).
+
+## The overloads again, on a quiet machine
+
+At 4adeee93, unchanged. `brownout` had 32 cores, and the others 16, two at a time. Every poll was complete.
+
+| | Verdicts | Lost | Of those, owed | The lab's worst lag, s |
+|---|---|--:|--:|--:|
+| `brownout` | three passes | 110, 108, 140 | 0 | 0.1, 0.2, 0.7 |
+| `crush` | **failed,** then two passes | 2,725, 2,531, 978 | 2, 0, 0 | 6.4, 2.0, 1.6 |
+| `crush`, by version 3.1 and its own lab | three passes | 78, 91, 31 | 0 | 0.3, 0.3, 0.2 |
+| `doors-open` | two passes | 0, 1 | 0 | 3.7, 4.7 |
+| `rush-4` | two passes | 6, 18 | 0 | 0.1, 0.0 |
+
+**`crush` loses about thirty times as many voters as in 3.1,** and we have not traced why. Today's lab filled its cores in all three runs, and in both of `doors-open`, so the cause may lie in the client. Today's lab with 3.1's nodes would tell.
