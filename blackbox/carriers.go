@@ -2,7 +2,11 @@
 
 package main
 
-import "github.com/quorumglass/quorumglass/api"
+import (
+	"math/bits"
+
+	"github.com/quorumglass/quorumglass/api"
+)
 
 // From edition 5 a poll's dealings and shares go first to one box, its home. These faults strike it while they are on their way.
 
@@ -12,7 +16,8 @@ func (s *strike) homeOf(job *api.Job) []*node {
 		return nil
 	}
 	boxes := s.shard(int(job.Requested.Shard))
-	return boxes[job.Id%uint64(len(boxes)):][:1]
+	home, _ := bits.Mul64(job.Id*0x9e3779b97f4a7c15, uint64(len(boxes))) // the first of boxclient.Carriers, which this check may not import
+	return boxes[home:][:1]
 }
 
 // carrierOfShares waits for the target's total.

@@ -57,13 +57,13 @@ type Delivery struct {
 // No answer proves anything: only the log does.
 func (s *Shard) Carry(ctx context.Context, d Delivery) error {
 	c := s.newCarrying(d)
-	first, refusals := d.Job, 0
-	if d.First > 0 {
-		first = uint64(d.First - 1)
+	order, refusals := Carriers(d.Job, len(s.boxes)), 0
+	if at := slices.Index(order, int(d.First)-1); at > 0 {
+		order = slices.Concat(order[at:], order[:at])
 	}
 	var refusal, failure error
 	err := hedge.Run(ctx, hedge.Call[struct{}]{
-		Peers: s.Health.From(first), Health: s.Health, Patience: c.patience, Vouched: c.vouched,
+		Peers: order, Health: s.Health, Patience: c.patience, Vouched: c.vouched,
 		Ask: func(ctx context.Context, peer int) (struct{}, error) { return struct{}{}, c.ask(ctx, peer) },
 		Weigh: func(peer int, _ struct{}, err error) hedge.Verdict {
 			switch {
@@ -98,7 +98,7 @@ func mayPass(err error) bool {
 // Connect opens a connection to the box that a job's work will go to, and times a round trip. It learns of a dead box meanwhile.
 func (s *Shard) Connect(ctx context.Context, job uint64) error {
 	return hedge.Run(ctx, hedge.Call[*api.GetBoxStatusResponse]{
-		Peers: s.Health.From(job), Health: s.Health, Patience: uploadSilence,
+		Peers: Carriers(job, len(s.boxes)), Health: s.Health, Patience: uploadSilence,
 		Ask: func(ctx context.Context, peer int) (*api.GetBoxStatusResponse, error) {
 			var sent time.Time
 			status, err := s.Status(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { sent = time.Now() }}), uint32(peer+1))

@@ -127,7 +127,7 @@ func TestAPieceGoesToTheNextBoxOnlyWithoutProgress(t *testing.T) {
 					hosts = append(hosts, network.NewHost())
 					box.serve(t.Context(), hosts[i], g.Shards[0].Boxes[i].Address, identity)
 				}
-				member, piece := network.NewHost(), boxclient.Delivery{Job: 7, Attachment: make([]byte, 200<<10)}
+				member, piece := network.NewHost(), boxclient.Delivery{Job: 1, Attachment: make([]byte, 200<<10)}
 				shard, _ := boxclient.New(g, transport.Dialer{Network: member.Dial}, nil).Shard(0)
 				if err := shard.Connect(t.Context(), piece.Job); err != nil {
 					t.Fatal(err)

@@ -76,7 +76,7 @@ func read[T any](ctx context.Context, s *Shard, job uint64, want int, patience t
 	var last error = api.Refuse(api.Reason_REASON_UNAVAILABLE, "too few ballot boxes answered alike about poll %d", job)
 	answered := map[int]bool{}
 	err := hedge.Run(ctx, hedge.Call[T]{
-		Peers: s.Health.From(job), Health: s.Health, Want: want, Patience: patience,
+		Peers: Carriers(job, len(s.boxes)), Health: s.Health, Want: want, Patience: patience,
 		Ask: func(ctx context.Context, peer int) (T, error) { return ask(ctx, s.boxes[peer]) },
 		Weigh: func(peer int, response T, err error) hedge.Verdict {
 			answered[peer] = true

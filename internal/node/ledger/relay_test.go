@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/boxclient"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 )
 
@@ -27,7 +28,7 @@ func TestTheRelayAnswersFromItsOwnState(t *testing.T) {
 
 	c.shard.idle.Store(0b111)
 	wantRefusal(t, "every box only says that it has carried", once(first), api.Reason_REASON_UNAVAILABLE)
-	c.shard.idle.Store(1 << (p.job.Id % 3))
+	c.shard.idle.Store(1 << boxclient.Carriers(p.job.Id, 3)[0])
 	must(only(c.world, 0, c.client.Submit, first))
 	if len(p.reread().Dealings) != 1 {
 		t.Fatal("the replica believed the first box")

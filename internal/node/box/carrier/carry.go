@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/boxclient"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/node/box/holder"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
@@ -87,7 +88,7 @@ func bare(signed *api.SignedWrite) *api.SignedWrite {
 // awaitRoom holds back a piece whose poll prefers another box, while this one is slow.
 func (c *Carrier) awaitRoom(ctx context.Context, l *lane, piece *holder.Piece, progress *Progress) (settled bool, err error) {
 	eased := l.backlog.slow()
-	if eased == nil || piece.Named.Job%uint64(c.cfg.Health.Len()) == uint64(c.cfg.Keeper-1) {
+	if eased == nil || boxclient.Carriers(piece.Named.Job, c.cfg.Health.Len())[0] == int(c.cfg.Keeper-1) {
 		return false, nil
 	}
 	c.cfg.Metrics.heldBack.Inc()

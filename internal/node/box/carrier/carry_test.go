@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/boxclient"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
@@ -164,9 +165,9 @@ func TestBoxesThatAreAllBusyAreSentOneCopyMoreAndNoOthersPolls(t *testing.T) {
 			return nil, sleep.For(ctx, min(time.Duration(len(request.Pieces)), 1)*7*time.Second)
 		}
 		var verdicts []<-chan error
-		pollFor := func(box uint64) uint64 {
+		pollFor := func(box int) uint64 {
 			for {
-				if id := r.open(decrypting, nil); id%3 == box {
+				if id := r.open(decrypting, nil); boxclient.Carriers(id, 3)[0] == box {
 					return id
 				}
 			}

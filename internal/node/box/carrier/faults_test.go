@@ -104,7 +104,7 @@ func TestACarrierThatDiesAtAnyStepLosesNoShare(t *testing.T) {
 		}
 		// The total is logged about 240 ms after the close, and the result 400 ms after that.
 		for i, p := range polls {
-			carrier := n.Boxes[p.ID%3]
+			carrier := n.Boxes[boxclient.Carriers(p.ID, 3)[0]]
 			time.Sleep(time.Until(p.Closes) + time.Duration(380+50*i)*ms)
 			carrier.Kill()
 			_, tally := n.wantResult(p, 1)

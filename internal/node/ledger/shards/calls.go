@@ -31,7 +31,7 @@ func Awaiting(jobs []*api.Job, now time.Time) map[uint32]bool {
 func (l *Link) ProveService(ctx context.Context, due func() map[uint32]bool) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	last, turns := map[uint32]time.Time{}, map[uint32]uint64{}
+	last, turns := map[uint32]time.Time{}, map[uint32]uint32{}
 	sleep.Every(ctx, callEvery/4, func(time.Duration) {
 		for number := range due() {
 			if time.Since(last[number]) < callEvery {
@@ -39,12 +39,12 @@ func (l *Link) ProveService(ctx context.Context, due func() map[uint32]bool) {
 			}
 			// The boxes take turns, so that one which only says that it has carried shields nobody.
 			last[number], turns[number] = time.Now(), turns[number]+1
-			delivery := boxclient.Delivery{Job: turns[number]}
+			turn := turns[number]
 			calls.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, 2*intake.WorkLag)
 				defer cancel()
 				if shard, err := l.Shard(number); err == nil {
-					shard.Carry(ctx, delivery) // the log shows what came of it
+					shard.Carry(ctx, boxclient.Delivery{First: turn%uint32(shard.Keepers()) + 1}) // the log shows what came of it
 				}
 			})
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/net/boxclient"
 	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
@@ -22,7 +23,8 @@ func TestAResultIsReadWithoutAllButOneOfAQuorumOfBoxes(t *testing.T) {
 			bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
 				p := vote(n.Request(n.Spec(12 * time.Second)))
 				wantCounts(t, p.Result().Counts)
-				fault(n, n.Boxes[1:3]) // the first is the poll's home
+				order := boxclient.Carriers(p.ID, len(n.Boxes))
+				fault(n, []*bubble.Node{n.Boxes[order[0]], n.Boxes[order[1]]})
 
 				ctx, cancel := context.WithTimeout(n.Context(), time.Minute)
 				defer cancel()

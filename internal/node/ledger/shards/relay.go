@@ -27,9 +27,8 @@ func (l *Link) Relay(ctx context.Context, work Relayed) error {
 	if err != nil {
 		return err
 	}
-	keepers := uint64(shard.Keepers())
-	for try := range keepers {
-		err = shard.Carry(ctx, boxclient.Delivery{Job: work.Job.Id, Write: work.Write, Attachment: work.Attachment, First: uint32((work.Job.Id+try)%keepers) + 1})
+	for _, box := range boxclient.Carriers(work.Job.Id, shard.Keepers()) {
+		err = shard.Carry(ctx, boxclient.Delivery{Job: work.Job.Id, Write: work.Write, Attachment: work.Attachment, First: uint32(box + 1)})
 		if work.Settled() {
 			return nil
 		}
