@@ -139,3 +139,8 @@ That would allow some 30,000 reads a second, which is about what came. A place f
 - The leader sent 530 MB a second and the followers about 40, which we take to mean that all 88 gateways and boxes read the log from it. That is near the most that these machines were seen to send.
 - Under the overload `GetFates` took 18% of the leader's time.
 - The lab was a limit too: from 80 s on, a hundredth of the voters left 4 s late or more.
+
+## With the earlier turns
+
+**The question, written before the cluster.** [Turns are now given earlier](the-lobby.md#turns-that-waited-for-a-timer). Does a gateway of eight cores now fill them, and does it take the 1,650 ballots a second that `nation` asks of it?
+One machine never showed the stall in full. Two gateways, with the same 512 connections each and a ramp to 3,200 a second each, should say, on 100 cores.
