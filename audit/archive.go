@@ -23,7 +23,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/wire"
 )
 
-// The layout of an archive, which docs/auditors.md describes for its readers.
+// The layout of an archive, which docs/archives.md describes for its readers.
 const (
 	formatFile     = "format"
 	genesisFile    = "genesis.json"

@@ -19,7 +19,7 @@ const (
 	membersPort  = ":27403" // of a gateway of version 2
 )
 
-// upgrade follows "Upgrade from version 2" in docs/runbook.md, but at the worst time, and kills where that would stop.
+// upgrade follows "From version 2" in docs/upgrading.md, but at the worst time, and kills where that would stop.
 // One operator stays off for a while. Another goes on with version 2, and so does a replica if one can be spared.
 func (w *world) upgrade(rng *rand.Rand) {
 	w.oldUsers.Wait()

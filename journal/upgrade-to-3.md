@@ -3,7 +3,7 @@
 ## The problem
 
 Version 3 has [another path for ballots](edition-3.md), and should not have to keep the old one. But a network of version 2 has polls that are open for months, whose voters hold passes and receipts.
-They must finish with the right counts, though operators are strangers who upgrade days apart. [The runbook](../docs/runbook.md#upgrade-from-version-2) has the steps.
+They must finish with the right counts, though operators are strangers who upgrade days apart. [The runbook](../docs/upgrading.md#from-version-2) has the steps.
 
 ## Options
 

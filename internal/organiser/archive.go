@@ -23,7 +23,7 @@ import (
 // all its parts. That goes by the files themselves: what the desk has noted of them may be from a backup,
 // and a poll's number may be another's after a reset.
 
-// These are of an archive's layout, which docs/auditors.md has.
+// These are of an archive's layout, which docs/archives.md has.
 const pollFile, proofFile, checkpointFile, releaseFile, unavailableSuffix = "poll.json", "proof.json", "checkpoint.json", "release", ".unavailable"
 
 func archivePrefix(p *Poll) string { return fmt.Sprintf("poll-%d-", p.Number) }

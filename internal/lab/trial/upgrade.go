@@ -25,7 +25,7 @@ type Builds struct {
 	Edition uint32
 }
 
-// Upgrade follows the runbook from one build to another, while polls start and close all the time. A gateway
+// Upgrade follows docs/upgrading.md from one build to another, while polls start and close all the time. A gateway
 // and an operator come late. If a later edition has then begun, it takes one replica back to the old build.
 // The polls go on for so many seconds more than a quick machine needs.
 func Upgrade(profile string, builds Builds, course Course, spare float64) *Trial {

@@ -1,4 +1,4 @@
-// Checks, findings and verdicts, with the names that docs/auditors.md gives them.
+// Checks, findings and verdicts, with the names that docs/archives.md gives them.
 import { Invalid } from "../bytes.js";
 import { Forked } from "../log/log.js";
 
