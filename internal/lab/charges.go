@@ -3,6 +3,7 @@ package lab
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/history"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -113,19 +115,32 @@ func (p *player) readStretch(ctx context.Context, from uint64, turn int) (s stre
 			if err := proto.Unmarshal(leaf.Data, event); err != nil {
 				return s, err
 			}
-			if event.Charge == nil && event.GetEra() == nil && !history.IsOfLeaves(event) {
-				continue
+			if err := checkCharge(event, p.network.Genesis.Settings); err != nil {
+				return s, fmt.Errorf("leaf %d %w", leaf.Index, err)
 			}
-			if event.Charge != nil && !chargeable(event) {
-				return s, fmt.Errorf("leaf %d has a charge, for something that must be free", leaf.Index)
+			if event.Charge != nil || event.GetEra() != nil || history.IsOfLeaves(event) {
+				s.events = append(s.events, event)
 			}
-			s.events = append(s.events, event)
 		}
 	}
 	return s, nil
 }
 
+// checkCharge judges what one leaf shows by itself. A run makes its one roll under the founding settings.
+func checkCharge(event *api.Event, founding genesis.Settings) error {
+	charge, forRoll := event.Charge, max(founding.DrawCharge, founding.WriteCharge)
+	switch {
+	case event.GetRollMade() != nil:
+		if charge.GetAmount() != forRoll || charge.GetEachKeeper() != 0 {
+			return fmt.Errorf("charges %d for a roll, with %d for each keeper, and should burn %d", charge.GetAmount(), charge.GetEachKeeper(), forRoll)
+		}
+	case charge != nil && !chargeable(event):
+		return errors.New("has a charge, for something that must be free")
+	}
+	return nil
+}
+
 func chargeable(event *api.Event) bool {
 	w, _ := records.ActionOf(cmp.Or(event.Signed...))
-	return event.GetRequested() != nil || event.GetRollMade() != nil || w.GetTransfer() != nil || w.GetRegister() != nil || w.GetRotate() != nil || w.GetEntrust() != nil
+	return event.GetRequested() != nil || w.GetTransfer() != nil || w.GetRegister() != nil || w.GetRotate() != nil || w.GetEntrust() != nil
 }
