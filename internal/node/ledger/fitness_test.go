@@ -160,9 +160,13 @@ func TestAReplicaOffTheNetworksLogServesNobodyUntilItIsMended(t *testing.T) {
 			// A restart makes it forget what it has seen, and must not make it answer.
 			c.replicas[stray].stop()
 			c.start(stray)
-			for !strings.Contains(c.status(stray).GetWhyNotServing(), reason) && !t.Failed() {
+			eventually(t, "it gives its reason again", func() bool {
+				if strings.Contains(c.status(stray).GetWhyNotServing(), reason) || t.Failed() {
+					return true
+				}
 				c.wantNoAnswers(stray)
-			}
+				return false
+			})
 			eventually(t, "a sound replica leads", func() bool { return c.status(0).GetLeader() == 1 || c.status(0).GetLeader() == 2 })
 			signed := c.floorOf(stray)
 			c.pay(1)

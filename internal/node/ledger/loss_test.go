@@ -15,8 +15,6 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/ceremony"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/eras"
@@ -432,9 +430,8 @@ func TestAWipedReplicaCopiesALogOfSeveralEras(t *testing.T) {
 				r.adjust = func(cfg *replica.Config) { cfg.LogBytes = logBytes }
 			}
 			c.startAll()
-			for compacted := logBytes == 0; !compacted; c.start(0) {
-				c.register(12)
-				c.withStore(0, func(_ *store.Store, state core.State) { compacted = state.Base.Index > 0 })
+			if logBytes > 0 {
+				c.registerUntilCompacted(0)
 			}
 			for range 2 {
 				c.register(12) // whose keys are attested in this era
@@ -508,14 +505,4 @@ func TestAResetLeavesOutWhatADeposedLeaderNeverCommitted(t *testing.T) {
 			}
 		})
 	}
-}
-
-// withStore stops a replica, and opens its data folder.
-func (c *cluster) withStore(i int, use func(*store.Store, core.State)) {
-	c.replicas[i].stop()
-	stamp := store.Stamp{Network: c.network.ID, Identity: [32]byte(c.genesis.Replicas[i].Key)}
-	s, state, err := store.Open(store.Config{Disk: store.NewDisk(vfs.Default), Dir: c.path(i, "data"), Stamp: stamp, Logger: slog.New(slog.DiscardHandler)})
-	must(0, err)
-	use(s, state)
-	must(0, s.Close())
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -112,33 +113,64 @@ func TestAReplicaPassesOnOnlyTheTrueWork(t *testing.T) {
 	blobs := &api.GetBlobsRequest{Hashes: [][]byte{hashOf(dealings[0]), p.job.Drawn.Committee[0].Key.Hash, hashOf(dealings[1])}}
 	dealt := &api.GetSlicesRequest{Job: p.job.Id, Members: []uint32{3}, Dealt: true}
 	summed := &api.GetSlicesRequest{Job: p.job.Id, Members: []uint32{3}}
+	var noTrueDealings atomic.Bool
+	var dealingsAsked atomic.Int32
 	lies := func(liars ...uint32) {
 		c.shard.lie.Store(new(func(keeper uint32, answer any) {
 			read, _ := answer.(*api.ReadWorkResponse)
-			if !slices.Contains(liars, keeper) {
+			given, isLiar := read.GetBlobs().GetBlobs(), slices.Contains(liars, keeper)
+			dealingsAsked.Add(int32(len(given)))
+			if len(given) > 0 && (isLiar || noTrueDealings.Load()) {
+				given[0] = []byte{byte(keeper)}
+			}
+			if !isLiar {
 				return
 			}
-			for _, list := range [][][]byte{read.GetBlobs().GetBlobs(), read.GetSlices().GetSlices()} {
-				if len(list) > 0 {
-					list[0] = []byte{byte(keeper)}
-				}
+			if sums := read.GetSlices().GetSlices(); len(sums) > 0 {
+				sums[0] = []byte{byte(keeper)}
 			}
 			for _, slice := range read.GetSlices().GetDealt() {
 				slice.Slice = []byte{byte(keeper)}
 			}
 		}))
 	}
+	wantNoSum := func() {
+		t.Helper()
+		lies(1, 2, 3)
+		for replica := range c.replicas {
+			_, err := c.client.GetSlices(hedge.Pin(c.ctx, replica), summed)
+			wantRefusal(t, "a sum that no two boxes agree on, of false dealings", err, api.Reason_REASON_UNAVAILABLE)
+		}
+	}
 
-	// This comes first, since a replica that has once added the true dealings up keeps their sum.
-	lies(1, 2, 3)
-	_, err := c.client.GetSlices(hedge.Pin(c.ctx, 0), summed)
-	wantRefusal(t, "a sum that no two boxes agree on, of false dealings", err, api.Reason_REASON_UNAVAILABLE)
-	_, err = c.client.GetSlices(hedge.Pin(c.ctx, 0), dealt)
-	wantRefusal(t, "false slices", err, api.Reason_REASON_UNAVAILABLE)
-	_, err = c.client.GetBlobs(hedge.Pin(c.ctx, 0), blobs)
-	wantRefusal(t, "false dealings", err, api.Reason_REASON_UNAVAILABLE)
+	// A replica whose boxes are slow adds the dealings up, and keeps that sum. With no true ones to be had it can do neither.
+	noTrueDealings.Store(true)
+	wantNoSum()
+	lies()
+	proved := must(records.ProvedSlice(p.crypto.Params(), p.job.Keyed, 3, must(only(c.world, 0, c.client.GetSlices, dealt)).Dealt))
+	for liar := range uint32(3) {
+		lies(liar + 1)
+		eventually(t, "an agreed sum is given, and no dealing fetched for it", func() bool {
+			dealingsAsked.Store(0)
+			response, err := c.client.GetSlices(hedge.Pin(c.ctx, int(liar)), summed)
+			if err == nil && !bytes.Equal(response.Slices[0], proved) {
+				t.Fatalf("while box %d lies, the agreed sum is wrong", liar+1)
+			}
+			return err == nil && dealingsAsked.Load() == 0
+		})
+	}
+	wantNoSum()
+	noTrueDealings.Store(false)
 
-	var proved []byte
+	wantNoFalseWork := func() {
+		t.Helper()
+		lies(1, 2, 3)
+		_, err := c.client.GetSlices(hedge.Pin(c.ctx, 0), dealt)
+		wantRefusal(t, "false slices", err, api.Reason_REASON_UNAVAILABLE)
+		_, err = c.client.GetBlobs(hedge.Pin(c.ctx, 0), blobs)
+		wantRefusal(t, "false dealings", err, api.Reason_REASON_UNAVAILABLE)
+	}
+	wantNoFalseWork()
 	for liar := range uint32(3) {
 		lies(liar + 1)
 		got := must(only(c.world, int(liar), c.client.GetBlobs, blobs)).Blobs
@@ -151,11 +183,7 @@ func TestAReplicaPassesOnOnlyTheTrueWork(t *testing.T) {
 		}
 	}
 
-	lies(1, 2, 3) // boxes that have told the truth earn no trust
-	_, err = c.client.GetSlices(hedge.Pin(c.ctx, 0), dealt)
-	wantRefusal(t, "false slices", err, api.Reason_REASON_UNAVAILABLE)
-	_, err = c.client.GetBlobs(hedge.Pin(c.ctx, 0), blobs)
-	wantRefusal(t, "false dealings", err, api.Reason_REASON_UNAVAILABLE)
+	wantNoFalseWork() // boxes that have told the truth earn no trust
 
 	lies(1, 2)
 	if sum := must(only(c.world, 0, c.client.GetSlices, summed)).Slices; !bytes.Equal(sum[0], proved) {
