@@ -168,7 +168,7 @@ func TestANewcomerHasOneWholeTurnAheadOfACrowdsBacklog(t *testing.T) {
 		came := time.Now()
 		time.Sleep(stale)
 		conn.SetDeadline(time.Now().Add(crowd * lookEvery / 4))
-		if took := read(readsPerTurn); took > 2*readsPerTurn*lookEvery {
+		if took := read(readsPerVisit); took > 2*readsPerVisit*lookEvery {
 			t.Errorf("its first turn took %v", took)
 		}
 		if oldest := s.input.Oldest(); oldest.After(came) {

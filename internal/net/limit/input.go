@@ -20,9 +20,12 @@ const (
 	aheadEvery = 10 * time.Millisecond
 	// aheadInLine is how often one that waits for a turn is. A voter is owed a receipt if they were that early.
 	aheadInLine = time.Second
-	// readsPerTurn is enough for a handshake, a poll's key, a stub and a ballot. With a turn for each read,
-	// a voter would wait behind the whole crowd some twenty times, and nobody would finish until all did.
-	readsPerTurn = 64
+	// readsPerVisit is enough for a handshake, a poll's key, a stub and a ballot. They go before the caller's other
+	// connections, or a voter would wait behind the whole crowd some twenty times, and nobody would finish until all did.
+	readsPerVisit = 64
+	// A turn is good for readsPerTurn, about one upload, since to give one costs more than a read.
+	// It lapses after turnLasts, or thousands of idle connections could all send a request without one.
+	readsPerTurn, turnLasts = 8, time.Millisecond
 	// perChunk is what one takes besides its bytes.
 	perChunk = 64
 )
@@ -60,8 +63,8 @@ func NewInput(queue *Queue) *Input {
 	return &Input{queue: queue, idle: idle, trunks: semaphore.NewWeighted(mostTrunks)}
 }
 
-// join returns nil if there is no need to wait. Each read takes a place, and an HTTP/2 request takes four or more.
-// So the queue's own looks let in some 5,000 requests a second, which would leave most of eight processors idle.
+// join returns nil if there is no need to wait. The queue's own looks give
+// some 30,000 turns a second, which would leave most of eight processors idle.
 func (in *Input) join(caller Caller, as precedence) chan struct{} {
 	turn := in.queue.join(nil, caller, 0, as)
 	if turn != nil && in.idle() {
@@ -153,7 +156,11 @@ func (c *Conn) Read(buffer []byte) (n int, err error) {
 			return n, err
 		}
 	}
-	turn := in.join(c.caller, c.countRead())
+	var turn chan struct{}
+	as, needsTurn := c.reader.countRead()
+	if needsTurn {
+		turn = in.join(c.caller, as)
+	}
 	behind := turn != nil || time.Since(came) >= aheadEvery
 	if behind {
 		c.readAhead()
@@ -164,6 +171,9 @@ func (c *Conn) Read(buffer []byte) (n int, err error) {
 		resume := c.deadlines.pause(c.Conn)
 		inTurn = c.claim.wait(func() { c.await(turn) })
 		resume()
+	}
+	if needsTurn {
+		c.reader.beginTurn()
 	}
 	since := c.unansweredSince(came)
 	c.mu.Lock()
@@ -187,14 +197,28 @@ func (c *Conn) await(turn <-chan struct{}) {
 	}
 }
 
-func (c *Conn) countRead() precedence {
-	switch c.reads++; {
-	case c.reads == 1:
-		return newcomer
-	case c.reads%readsPerTurn == 1:
-		return inOrder
+// A reader counts a connection's reads.
+type reader struct {
+	// The present turn ends after the read turnEnds or at lapses, and the present visit after the read visitEnds.
+	reads, turnEnds, visitEnds uint64
+	lapses                     time.Time
+}
+
+func (r *reader) countRead() (as precedence, needsTurn bool) {
+	switch r.reads++; {
+	case r.reads <= r.turnEnds && time.Now().Before(r.lapses):
+		return begun, false
+	case r.reads <= r.visitEnds:
+		return begun, true
 	}
-	return begun
+	if r.visitEnds = r.reads + readsPerVisit - 1; r.reads == 1 {
+		return newcomer, true
+	}
+	return inOrder, true
+}
+
+func (r *reader) beginTurn() {
+	r.turnEnds, r.lapses = min(r.reads+readsPerTurn-1, r.visitEnds), time.Now().Add(turnLasts)
 }
 
 // readFresh waits for bytes. Of a trunk it takes what else has come too.

@@ -4,6 +4,7 @@ package limit
 
 import (
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -92,6 +93,31 @@ func TestAMomentsCrowdDoesNotKeepIdleProcessorsFromReading(t *testing.T) {
 			t.Errorf("reads that take no time took %v", time.Since(began))
 		}
 		time.Sleep(2 * lookEvery) // for the queue's last look
+	})
+}
+
+func TestATurnIsGoodForAFewReadsThatFollowAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var r reader
+		read := func(reads int, apart time.Duration) map[precedence]int {
+			turns := map[precedence]int{}
+			for range reads {
+				if as, needsTurn := r.countRead(); needsTurn {
+					turns[as]++
+					r.beginTurn()
+				}
+				time.Sleep(apart)
+			}
+			return turns
+		}
+		want := map[precedence]int{newcomer: 1, inOrder: 1, begun: 2*readsPerVisit/readsPerTurn - 2}
+		if got := read(2*readsPerVisit, 0); !maps.Equal(got, want) {
+			t.Errorf("a busy connection took the turns %v, want %v", got, want)
+		}
+		want = map[precedence]int{inOrder: 1, begun: readsPerTurn - 1}
+		if got := read(readsPerTurn, turnLasts); !maps.Equal(got, want) {
+			t.Errorf("one that rests between reads took %v, want %v", got, want)
+		}
 	})
 }
 

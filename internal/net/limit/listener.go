@@ -108,8 +108,8 @@ type Conn struct {
 	caller   Caller
 	trunk    atomic.Pointer[trunk]
 	claim    *claim
-	// Only the connection's reader uses reads.
-	reads     uint64
+	// Only Read uses reader.
+	reader    reader
 	deadlines deadlines
 
 	mu       sync.Mutex
