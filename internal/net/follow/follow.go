@@ -116,7 +116,8 @@ func (f *Follower) checkpoint(ctx context.Context, ledger *ledgerclient.Client) 
 // Run gives handle every leaf after from, once and in order. From is zero, or from [Follower.Latest], or some run's
 // After; with no Hash it is just an index. A slow handler only slows the stream. Call Run once.
 //
-// It returns when ctx ends, when handle fails, or with [ledgerclient.ErrLogLost] or a [DroppedError].
+// It begins at the replica that ctx prefers, or else at the client's home. It returns when ctx ends,
+// when handle fails, or with [ledgerclient.ErrLogLost] or a [DroppedError].
 func (f *Follower) Run(ctx context.Context, from tlog.Tree, handle func(*evidence.Run) error) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)

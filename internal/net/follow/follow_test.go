@@ -19,6 +19,7 @@ import (
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/lab/memnet"
 	"github.com/quorumglass/quorumglass/internal/net/follow"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
@@ -275,6 +276,17 @@ func TestABoastDoesNotDrawAFollowerAway(t *testing.T) {
 		f.Run(ctx, log.heads[7], func(*evidence.Run) error { return nil })
 		if f.Read() != logSize || boaster.streams.Load() > 0 {
 			t.Errorf("it read %d leaves, and went to the boaster %d times", f.Read(), boaster.streams.Load())
+		}
+	})
+}
+
+func TestAFollowerBeginsAtTheReplicaThatItPrefers(t *testing.T) {
+	log := newLog(logSize, 1)
+	home, preferred := &replica{log: log}, &replica{log: log}
+	among(t, [3]*replica{home, {log: log}, preferred}, func(ctx context.Context, f *follow.Follower) {
+		f.Run(hedge.Prefer(ctx, 5), log.heads[7], func(*evidence.Run) error { return nil })
+		if f.Read() != logSize || home.streams.Load() > 0 || preferred.streams.Load() != 1 {
+			t.Errorf("it read %d leaves, in %d streams at home and %d where it preferred", f.Read(), home.streams.Load(), preferred.streams.Load())
 		}
 	})
 }

@@ -325,6 +325,19 @@ func TestAFalseProofEndsTheWaitForGood(t *testing.T) {
 	s.says(1, 0)
 }
 
+func TestTheLedgerIsAskedAboutOneWhoLingersOnlyNearTheClose(t *testing.T) {
+	s := usual(t).until(-2 * v)
+	linger := func(until int64) {
+		for s.now < until {
+			s.until(s.now + 100).stub(ann)
+		}
+	}
+	linger(-v - 100)
+	s.want(s.asked[ann] == 0, "nobody is asked while no seal can wait")
+	linger(-v + w)
+	s.want(s.asked[ann] > 0, "the answer is there long before the close")
+}
+
 func TestAReplacedPassIsAnotherVoter(t *testing.T) {
 	s, renewed := usual(t).until(-1500), ann
 	renewed.Generation = 1

@@ -75,11 +75,16 @@ func (c *Core) timeFor(voters int) time.Duration {
 	return max(time.Duration(float64(voters)/(aheadOfPace*c.pace.estimate(c.lagInside))*float64(time.Second)), c.lagInside)
 }
 
+// isNear reports whether the poll may close within V, or has closed.
+func (t Terms) isNear(nowMs int64) bool {
+	return nowMs >= cmp.Or(t.EarliestMs, t.ClosesMs)-intake.V.Milliseconds()
+}
+
 func (t Terms) usuallyTried(nowMs int64) int {
-	if nowMs < cmp.Or(t.EarliestMs, t.ClosesMs)-intake.V.Milliseconds() {
-		return triedFar
+	if t.isNear(nowMs) {
+		return triedNear
 	}
-	return triedNear
+	return triedFar
 }
 
 // longestPause allows for a restart, which forgets who is away. They must be
