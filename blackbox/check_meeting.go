@@ -9,7 +9,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 )
 
-// Moved closes and standing rolls, by docs/ballot-path.md: P52, P55 and P56.
+// Moved closes and standing rolls, by docs/meetings.md: P52, P55 and P56.
 
 // firstClose is that of the request.
 func (p *Poll) firstClose() int64 {

@@ -18,7 +18,7 @@ const drawCharge = 100 // by default
 // roomCharge is the price of a GiB of ballots for 30 days. At the default, a keeper's part of these small polls would round to nothing.
 const roomCharge = 5000
 
-// P6, with the split of docs/ballot-path.md. A poll that has batches of version 2 also pays for their signatures.
+// P6, with the split of docs/jobs.md. A poll that has batches of version 2 also pays for their signatures.
 func (c *checker) fee(p *Poll, due map[string]int64) {
 	job, fair, signatures := p.Job, map[string]float64{}, 0
 	due[p.Requester] += int64(job.Payment.Refund) - p.Fee

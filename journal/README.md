@@ -113,6 +113,7 @@ before this repository and is not in it.
 
 | Speed and scale | |
 |---|---|
+| [earlier-figures](earlier-figures.md) | what the manual said of versions 2.1 to 3.1, their cryptography, and other systems |
 | [first-rush](first-rush.md) | the first rush collapsed; the baseline |
 | [pacing-draws](pacing-draws.md) | holding draws back in a rush |
 | [overload](overload.md) | why a starved network never recovered, and how it does now |

@@ -13,7 +13,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
 )
 
-// Report is the outcome of a run. docs/lab.md explains each key.
+// Report is the outcome of a run. docs/lab.md explains the main keys.
 type Report struct {
 	Name    string `json:"name"`
 	Seed    uint64 `json:"seed"`
@@ -56,7 +56,8 @@ type Report struct {
 	tallies   []Tally
 }
 
-// Polls counts how the polls ended.
+// Polls counts how the polls ended. Those that are Excused failed rightly, and those that
+// WaitedForThreshold had too few live members after the close.
 type Polls struct {
 	Planned            int            `json:"planned"`
 	Complete           int            `json:"complete"`

@@ -1,6 +1,6 @@
 // Package workload reads the files that say what the lab plays: a network, its
-// polls and voters, and the faults that strike it. docs/lab.md describes the
-// format. Times are seconds from the moment every operator is registered.
+// polls and voters, and the faults that strike it. docs/lab.md has an
+// example. Times are seconds from the moment every operator is registered.
 package workload
 
 import (
@@ -29,7 +29,7 @@ type Workload struct {
 	BestRate float64 `json:"best_rate,omitempty"`
 }
 
-// Devices says how voters connect.
+// Devices says how voters connect. A cut or a round trip puts them all behind the relay's address.
 type Devices struct {
 	// Addresses is how many they share, as behind carriers. With none, each has their own.
 	Addresses int `json:"addresses,omitempty"`
@@ -41,7 +41,8 @@ type Network struct {
 	Gateways  int `json:"gateways"`
 	Operators int `json:"operators"`
 	// StakeZipf gives the operator of rank r a stake in proportion to 1/r^StakeZipf.
-	StakeZipf   float64 `json:"stake_zipf"`
+	StakeZipf float64 `json:"stake_zipf"`
+	// RoundTripMs, if set, lies between any two nodes, and between clients and nodes.
 	RoundTripMs float64 `json:"round_trip_ms,omitempty"`
 	// Signers is the number of replicas that make a quorum, if not a majority.
 	Signers int `json:"signers,omitempty"`
@@ -61,7 +62,8 @@ func (n Network) Majority() int { return n.Ledgers/2 + 1 }
 // Quorum returns the number of replicas that make one.
 func (n Network) Quorum() int { return max(n.Signers, n.Majority()) }
 
-// Group is a number of like polls.
+// Group is a number of like polls. Each draws its times evenly from Requested and Closes, and closes
+// after its key window if those allow. Polls are indexed from 0, through all the groups.
 type Group struct {
 	Count       int         `json:"count"`
 	Committee   int         `json:"committee"`

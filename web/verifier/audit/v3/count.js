@@ -1,4 +1,4 @@
-// Takes a poll's rows again, as docs/ballot-path.md has the ledger do, and compares what that gives with the record.
+// Takes a poll's rows again, as docs/archives.md says, and compares what that gives with the record.
 import { bigEndian, equal, join } from "../../bytes.js";
 import { cellCount, groupsOfCell, planOf } from "../../crypto/v3/plan.js";
 import { treeRoot } from "../../log/log.js";
