@@ -93,7 +93,7 @@ gave a wrong tally or lost an acknowledged ballot.
 
 ## The ledger alone
 
-The [benchmarks](../docs/ledger.md#tests-and-benchmarks) of `internal/node/ledger`.
+The benchmarks (`go test ./internal/node/ledger -run NONE -bench . -benchtime 1x`) of `internal/node/ledger`.
 
 | Benchmark | Measured | Goal |
 |---|---|---|
