@@ -242,4 +242,5 @@ before this repository and is not in it.
 | [what-the-fixes-cost](what-the-fixes-cost.md) | the runs of `rush` and the overloads, in versions 3.0 and 3.1 |
 | [a-newcomer-to-version-3](a-newcomer-to-version-3.md) | version 2's programs, an upgrade by hand, and which commands and pages got slower |
 | [last-schedules-of-version-3](last-schedules-of-version-3.md) | 200,000 new schedules, and why 68 failed |
+| [the-manual](the-manual.md) | what the manual lost to its limit, and each promise that is weaker than in 3.1 |
 | [not-bugs](not-bugs.md) | which known issues no design could mend, and where each is stated now |
