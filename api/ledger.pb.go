@@ -2330,7 +2330,9 @@ type GetRollResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Roll  *VoterRoll             `protobuf:"bytes,1,opt,name=roll,proto3" json:"roll,omitempty"`
 	// The leaf that made the roll, and then those changes.
-	Proof         *LogProof `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof *LogProof `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
+	// The replica has applied an entry of the time at which the roll's proxies end, or a later one.
+	ProxiesEnded  bool `protobuf:"varint,300,opt,name=proxies_ended,json=proxiesEnded,proto3" json:"proxies_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2377,6 +2379,13 @@ func (x *GetRollResponse) GetProof() *LogProof {
 		return x.Proof
 	}
 	return nil
+}
+
+func (x *GetRollResponse) GetProxiesEnded() bool {
+	if x != nil {
+		return x.ProxiesEnded
+	}
+	return false
 }
 
 type GetReceiptRequest struct {
@@ -3376,10 +3385,11 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x04next\x18\x03 \x01(\x04R\x04next\"G\n" +
 	"\x0eGetRollRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
-	"\x0eafter_revision\x18\x02 \x01(\x04R\rafterRevision\"p\n" +
+	"\x0eafter_revision\x18\x02 \x01(\x04R\rafterRevision\"\x96\x01\n" +
 	"\x0fGetRollResponse\x12-\n" +
 	"\x04roll\x18\x01 \x01(\v2\x19.quorumglass.v1.VoterRollR\x04roll\x12.\n" +
-	"\x05proof\x18\x02 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\"Q\n" +
+	"\x05proof\x18\x02 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\x12$\n" +
+	"\rproxies_ended\x18\xac\x02 \x01(\bR\fproxiesEnded\"Q\n" +
 	"\x11GetReceiptRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\rR\x06serial\x12\x12\n" +

@@ -43,7 +43,9 @@ type VoterRoll struct {
 	Raised  uint32 `protobuf:"varint,9,opt,name=raised,proto3" json:"raised,omitempty"`
 	Prepaid uint32 `protobuf:"varint,10,opt,name=prepaid,proto3" json:"prepaid,omitempty"`
 	// A loss has ended it, since passes that were replaced in the lost entries would count again.
-	Closed        bool `protobuf:"varint,11,opt,name=closed,proto3" json:"closed,omitempty"`
+	Closed bool `protobuf:"varint,11,opt,name=closed,proto3" json:"closed,omitempty"`
+	// As its last change that had one gave it.
+	ProxiesEndMs  int64 `protobuf:"varint,300,opt,name=proxies_end_ms,json=proxiesEndMs,proto3" json:"proxies_end_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,6 +157,13 @@ func (x *VoterRoll) GetClosed() bool {
 	return false
 }
 
+func (x *VoterRoll) GetProxiesEndMs() int64 {
+	if x != nil {
+		return x.ProxiesEndMs
+	}
+	return 0
+}
+
 // Breakdown is one way of dividing a roll's voters into groups.
 type Breakdown struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -210,6 +219,7 @@ func (x *Breakdown) GetGroups() []string {
 
 // Generation says that a voter number's passes of any lower generation cast no first ballot, and in a job of edition 5 no change.
 // One whose low 16 bits are all set has no pass: the number is vacant, since its member has left.
+// The one before that is a proxy's, whose pass ends at its roll's proxies_end_ms, if it has one.
 type Generation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Serial        uint32                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
@@ -346,6 +356,9 @@ type ChangeRoll struct {
 	// and as TooLate if one of the jobs has closed. A job's own roll always names its job.
 	UnlessVotedIn []uint64 `protobuf:"varint,6,rep,packed,name=unless_voted_in,json=unlessVotedIn,proto3" json:"unless_voted_in,omitempty"`
 	ListDigest    []byte   `protobuf:"bytes,7,opt,name=list_digest,json=listDigest,proto3" json:"list_digest,omitempty"`
+	// From this time the roll's proxies cast nothing in a job that closes later. Zero leaves it as it is.
+	// Once it has come, another is refused as TooLate until every proxy's number has been raised.
+	ProxiesEndMs  int64 `protobuf:"varint,300,opt,name=proxies_end_ms,json=proxiesEndMs,proto3" json:"proxies_end_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +442,13 @@ func (x *ChangeRoll) GetListDigest() []byte {
 	return nil
 }
 
+func (x *ChangeRoll) GetProxiesEndMs() int64 {
+	if x != nil {
+		return x.ProxiesEndMs
+	}
+	return 0
+}
+
 // RollMade records a MakeRoll. A job's own roll follows from its request, and has no such leaf.
 type RollMade struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -484,13 +504,15 @@ func (x *RollMade) GetRoll() *VoterRoll {
 
 // RollChanged records a ChangeRoll, and has the roll's new revision and size.
 type RollChanged struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	Roll          uint64                 `protobuf:"varint,2,opt,name=roll,proto3" json:"roll,omitempty"`
-	Revision      uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
-	Size          uint32                 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
-	Generations   []*Generation          `protobuf:"bytes,5,rep,name=generations,proto3" json:"generations,omitempty"`
-	ListDigest    []byte                 `protobuf:"bytes,6,opt,name=list_digest,json=listDigest,proto3" json:"list_digest,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs      int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Roll        uint64                 `protobuf:"varint,2,opt,name=roll,proto3" json:"roll,omitempty"`
+	Revision    uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	Size        uint32                 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	Generations []*Generation          `protobuf:"bytes,5,rep,name=generations,proto3" json:"generations,omitempty"`
+	ListDigest  []byte                 `protobuf:"bytes,6,opt,name=list_digest,json=listDigest,proto3" json:"list_digest,omitempty"`
+	// As the change has it.
+	ProxiesEndMs  int64 `protobuf:"varint,300,opt,name=proxies_end_ms,json=proxiesEndMs,proto3" json:"proxies_end_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -567,11 +589,18 @@ func (x *RollChanged) GetListDigest() []byte {
 	return nil
 }
 
+func (x *RollChanged) GetProxiesEndMs() int64 {
+	if x != nil {
+		return x.ProxiesEndMs
+	}
+	return 0
+}
+
 var File_quorumglass_v1_rolls_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_rolls_proto_rawDesc = "" +
 	"\n" +
-	"\x1aquorumglass/v1/rolls.proto\x12\x0equorumglass.v1\"\xcc\x02\n" +
+	"\x1aquorumglass/v1/rolls.proto\x12\x0equorumglass.v1\"\xf3\x02\n" +
 	"\tVoterRoll\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\tregistrar\x18\x02 \x01(\fR\tregistrar\x12\x12\n" +
@@ -588,7 +617,8 @@ const file_quorumglass_v1_rolls_proto_rawDesc = "" +
 	"\x06raised\x18\t \x01(\rR\x06raised\x12\x18\n" +
 	"\aprepaid\x18\n" +
 	" \x01(\rR\aprepaid\x12\x16\n" +
-	"\x06closed\x18\v \x01(\bR\x06closed\"7\n" +
+	"\x06closed\x18\v \x01(\bR\x06closed\x12%\n" +
+	"\x0eproxies_end_ms\x18\xac\x02 \x01(\x03R\fproxiesEndMs\"7\n" +
 	"\tBreakdown\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\"D\n" +
@@ -605,7 +635,7 @@ const file_quorumglass_v1_rolls_proto_rawDesc = "" +
 	"listDigest\x129\n" +
 	"\n" +
 	"breakdowns\x18\x04 \x03(\v2\x19.quorumglass.v1.BreakdownR\n" +
-	"breakdowns\"\xf3\x01\n" +
+	"breakdowns\"\x9a\x02\n" +
 	"\n" +
 	"ChangeRoll\x12\x12\n" +
 	"\x04roll\x18\x01 \x01(\x04R\x04roll\x12\x1c\n" +
@@ -615,10 +645,11 @@ const file_quorumglass_v1_rolls_proto_rawDesc = "" +
 	"\vgenerations\x18\x05 \x03(\v2\x1a.quorumglass.v1.GenerationR\vgenerations\x12&\n" +
 	"\x0funless_voted_in\x18\x06 \x03(\x04R\runlessVotedIn\x12\x1f\n" +
 	"\vlist_digest\x18\a \x01(\fR\n" +
-	"listDigest\"R\n" +
+	"listDigest\x12%\n" +
+	"\x0eproxies_end_ms\x18\xac\x02 \x01(\x03R\fproxiesEndMs\"R\n" +
 	"\bRollMade\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12-\n" +
-	"\x04roll\x18\x02 \x01(\v2\x19.quorumglass.v1.VoterRollR\x04roll\"\xc9\x01\n" +
+	"\x04roll\x18\x02 \x01(\v2\x19.quorumglass.v1.VoterRollR\x04roll\"\xf0\x01\n" +
 	"\vRollChanged\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x12\n" +
 	"\x04roll\x18\x02 \x01(\x04R\x04roll\x12\x1a\n" +
@@ -626,7 +657,8 @@ const file_quorumglass_v1_rolls_proto_rawDesc = "" +
 	"\x04size\x18\x04 \x01(\rR\x04size\x12<\n" +
 	"\vgenerations\x18\x05 \x03(\v2\x1a.quorumglass.v1.GenerationR\vgenerations\x12\x1f\n" +
 	"\vlist_digest\x18\x06 \x01(\fR\n" +
-	"listDigestB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
+	"listDigest\x12%\n" +
+	"\x0eproxies_end_ms\x18\xac\x02 \x01(\x03R\fproxiesEndMsB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
 
 var (
 	file_quorumglass_v1_rolls_proto_rawDescOnce sync.Once

@@ -98,6 +98,20 @@ var ledgersLies = map[string]map[string]lie[*history]{
 			h.request().JobEdition = 0
 		}},
 
+		"an end with no proxy": {"", "", func(h *history) { h.rechange(2, h.site.registrar, func(c *api.ChangeRoll) { c.ProxiesEndMs = 1 }) }},
+		"an unsigned end":      {audit.Unsigned, "revision 2", func(h *history) { h.revision(2).GetRollChanged().ProxiesEndMs = 1 }},
+		"a proxy that had ended": {audit.BallotAdded, "number 2 voted by a proxy that had ended", func(h *history) {
+			proxy := organising.Voter{Serial: 2, Generation: records.AsProxy(1), Weight: 3}
+			h.rechange(2, h.site.registrar, func(c *api.ChangeRoll) {
+				c.Generations[0].Generation, c.ProxiesEndMs = proxy.Generation, h.bundleOf(2, 0).GetBundled().TimeMs
+			})
+			h.swap(2, 0, h.first(proxy, 1))
+		}},
+		"a proxy revived": {audit.BrokenRule, "revives proxies", func(h *history) {
+			h.rechange(2, h.site.registrar, func(c *api.ChangeRoll) { c.Generations[0].Generation, c.ProxiesEndMs = records.AsProxy(1), 1 })
+			h.rechange(3, h.site.registrar, func(c *api.ChangeRoll) { c.ProxiesEndMs = h.job.Spec().ClosesMs })
+		}},
+
 		"a withdrawn pass":                    {audit.BallotAdded, "withdrawn", func(h *history) { h.swap(2, 0, h.first(organising.Voter{Serial: 2}, 0)) }},
 		"a pass withdrawn before the request": {audit.BallotAdded, "withdrawn", func(h *history) { h.swap(1, 0, h.first(organising.Voter{Serial: 1}, 0)) }},
 		"a number not admitted":               {audit.BallotAdded, "not on the roll", func(h *history) { h.swap(10, 0, h.first(organising.Voter{Serial: 12}, 0)) }},

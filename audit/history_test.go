@@ -155,6 +155,7 @@ func (h *history) rechange(revision int, registrar ed25519.PrivateKey, edit func
 	if e.GetRollChanged().Generations = w.GetChangeRoll().Generations; w.GetChangeRoll().Size != 0 {
 		e.GetRollChanged().Size = w.GetChangeRoll().Size
 	}
+	e.GetRollChanged().ProxiesEndMs = w.GetChangeRoll().ProxiesEndMs
 	h.signAs(e, registrar, w)
 }
 

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -21,11 +22,12 @@ type replay struct {
 	check    *check
 	timeline timeline
 
-	census      *records.Census
-	turnout     *api.Turnout
-	turns       intake.Turns
-	rollSize    uint32
-	generations map[uint32]uint32
+	census       *records.Census
+	turnout      *api.Turnout
+	turns        intake.Turns
+	rollSize     uint32
+	generations  map[uint32]uint32
+	proxiesEndMs int64
 	// changed and moved count those that have been applied.
 	changed, moved int
 }
@@ -77,6 +79,7 @@ func (r *replay) changeRollBefore(leaf uint64) {
 		if change.Revision <= r.record.GetFinal().GetRoll().GetRevision() {
 			r.rollSize = change.Size
 		}
+		r.proxiesEndMs = cmp.Or(change.ProxiesEndMs, r.proxiesEndMs)
 		for _, g := range change.Generations {
 			if change.guarded && r.turns.Has(g.Serial, 0) {
 				r.check.find(BrokenRule, "revision %d of the roll withdrew the pass of voter number %d, which had voted", change.Revision, g.Serial)
@@ -138,6 +141,8 @@ func (r *replay) take(row evidence.TakenRow) {
 		r.check.find(BallotAdded, "voter number %d is not in the contest's electorate", row.Serial)
 	case r.record.NeedsCurrentPass(row.Turn) && row.Generation < r.generations[row.Serial]:
 		r.check.find(BallotAdded, "voter number %d voted with a pass that had been withdrawn", row.Serial)
+	case r.record.NeedsCurrentPass(row.Turn) && records.HasLapsed(row.Generation, r.proxiesEndMs, r.record.ClosesMs(), row.TimeMs):
+		r.check.find(BallotAdded, "voter number %d voted by a proxy that had ended", row.Serial)
 	case row.Turn > 0:
 	case r.turnout.Ballots >= spec.MaxVoters || r.census.Weight(row.Row) > spec.MaxWeight-r.turnout.Weight:
 		r.check.find(BrokenRule, "%s took the poll beyond its most voters or weight", ballotOf(row.Row))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 
@@ -31,10 +32,11 @@ type rollReader struct {
 	check    *check
 	timeline timeline
 
-	history     rollHistory
-	leaf        uint64 // the last that was read
-	size        uint32
-	generations map[uint32]uint32
+	history      rollHistory
+	leaf         uint64 // the last that was read
+	size         uint32
+	generations  map[uint32]uint32
+	proxiesEndMs int64
 }
 
 func (e *examination) checkRoll(ctx context.Context, c *check, s source) error {
@@ -107,6 +109,12 @@ func (r *rollReader) readChange(event evidence.Event) {
 	}
 	if change.Size < r.size || (asked.Size == 0 && change.Size != r.size) {
 		r.check.find(BrokenRule, "revision %d cannot take the roll from %d voter numbers to %d", change.Revision, r.size, change.Size)
+	}
+	if change.ProxiesEndMs != 0 {
+		if records.HaveProxiesEnded(r.proxiesEndMs, change.TimeMs) && slices.ContainsFunc(slices.Collect(maps.Values(r.generations)), records.IsProxy) {
+			r.check.find(BrokenRule, "revision %d of the roll revives proxies that had ended", change.Revision)
+		}
+		r.proxiesEndMs = change.ProxiesEndMs
 	}
 	for i, g := range change.Generations {
 		if i >= records.MaxGenerations || (i > 0 && g.Serial <= change.Generations[i-1].Serial) || g.Generation <= r.generations[g.Serial] {

@@ -21,7 +21,10 @@ func (d *Desk) changeRoll(ctx context.Context, p *Poll, planned *rollchange.Chan
 		return err
 	}
 	_, err = payment.Once(ctx, changeNote{planned, save}, c.Settle, func() ([]byte, error) {
-		change := &api.ChangeRoll{Roll: p.Number, Follows: planned.Follows, Size: planned.Size, ListDigest: planned.Digest, Generations: raised, UnlessVotedIn: planned.UnlessVotedIn}
+		change := &api.ChangeRoll{
+			Roll: p.Number, Follows: planned.Follows, Size: planned.Size, ListDigest: planned.Digest, Generations: raised, UnlessVotedIn: planned.UnlessVotedIn,
+			ProxiesEndMs: planned.ProxiesEndMs,
+		}
 		return organising.New(c).SignChange(ctx, payer, d.registrar(p), change)
 	})
 	if api.ReasonOf(err) == api.Reason_REASON_STALE {

@@ -30,6 +30,9 @@ func (d *Desk) readLedgerRoll(ctx context.Context, c *client.Client, p *Poll) er
 			return nil
 		}
 		l.Revision, l.Size, l.Digest, l.Generations = proved.Revision, proved.Size, proved.ListDigest, proved.Generations
+		if p.Standing != nil {
+			p.Standing.ProxiesEndMs = proved.ProxiesEndMs
+		}
 		return cmp.Or(tx.History.DateLeavers(p, proved), takeUpLinks(tx, p, d.registrar(p)))
 	})
 }

@@ -170,6 +170,13 @@ func (d *Desk) proposeOnRoll(p *Poll, g *client.Genesis) (*proposal, error) {
 	if err := p.Plan.CheckWeightsOn(e); err != nil {
 		return nil, problemf("%s Change those members' weights; or, in this vote's settings, count each member once or accept that votes may show.", sentence(err.Error()))
 	}
+	if p.InMeeting {
+		motion := *p
+		if motion.Plan, err = withinMeeting(p.Plan, e); err != nil {
+			return nil, err
+		}
+		p = &motion
+	}
 	spec, err := requestOf(p, g, func(written plan.Poll) (*api.JobSpec, error) { return written.SpecOn(e) })
 	proposed := &proposal{spec: spec, details: p.Plan.Details(spec), registrar: d.registrar(p), crowds: e.Crowds, draft: p.ID}
 	if e.Proxies > 0 && !p.InMeeting {

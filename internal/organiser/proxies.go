@@ -1,17 +1,20 @@
 package organiser
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
+	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/organiser/staff"
 	"github.com/quorumglass/quorumglass/internal/organiser/store"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
-// The ledger takes a proxy's link in any poll of the roll, and for good. So the desk ends it with the meeting: when it is told to, or
-// at the time that was stated. A console does that by itself. A register, which does not keep running, makes no more polls until it is done.
+// The ledger takes a proxy's link in any poll of the roll, until the meeting's end that it has been told. Its giver then has no link. A console
+// gives them one by itself. A register, which does not keep running, makes no more polls until it has been told to.
 
 // A Proxy is one member's vote in another's hands.
 type Proxy struct {
@@ -64,15 +67,11 @@ func (d *Desk) Dated(id string, g rollchange.Delegation) (*rollchange.Delegation
 		return &g, nil
 	}
 	held, err := d.Proxies(id)
-	switch now := time.Now(); {
-	case err != nil:
+	if err := cmp.Or(err, held.checkEnd(g.EndsMs)); err != nil {
 		return nil, err
-	case held.EndsMs != 0 && held.EndsMs <= now.UnixMilli(): // a later end would revive them for another meeting
-		return nil, rollchange.Error{Obstacle: rollchange.ProxiesLapsed}
-	case g.EndsMs != 0 && g.EndsMs <= now.UnixMilli():
-		return nil, errMeetingOver
-	case g.EndsMs == 0 && held.EndsMs == 0:
-		g.EndsMs = now.Add(meetingLasts).UnixMilli()
+	}
+	if g.EndsMs == 0 && held.EndsMs == 0 {
+		g.EndsMs = time.Now().Add(meetingLasts).UnixMilli()
 	}
 	return &g, nil
 }
@@ -94,8 +93,39 @@ func (d *Desk) EndProxies(ctx context.Context, id string) error {
 	return d.Delegate(ctx, id, rollchange.Delegation{})
 }
 
-// SetProxyRules sets how many one member may hold, and moves the meeting's end, unless that is 0.
-func (d *Desk) SetProxyRules(id string, most uint32, endsMs int64) error {
+// CheckMeetingEnd refuses a new end for the proxies that are held, if the ledger would, or if it has passed.
+func (d *Desk) CheckMeetingEnd(id string, endsMs int64) error {
+	held, err := d.Proxies(id)
+	if err == nil && len(held.Held) == 0 {
+		return Problem("No proxy is held. State the meeting's end when you give the first.")
+	}
+	return cmp.Or(err, held.checkEnd(endsMs))
+}
+
+// checkEnd takes 0 for the end as it is.
+func (held Proxies) checkEnd(endsMs int64) error {
+	switch now := time.Now().UnixMilli(); {
+	case records.HaveProxiesEnded(held.EndsMs, now):
+		return rollchange.Error{Obstacle: rollchange.ProxiesLapsed}
+	case records.HaveProxiesEnded(endsMs, now):
+		return errMeetingOver
+	}
+	return nil
+}
+
+// MoveMeetingEnd does nothing if endsMs is 0, or is the end already.
+func (d *Desk) MoveMeetingEnd(ctx context.Context, id string, endsMs int64) error {
+	if held, err := d.Proxies(id); err != nil || endsMs == 0 || endsMs == held.EndsMs {
+		return err
+	}
+	if err := d.CheckMeetingEnd(id, endsMs); err != nil {
+		return err
+	}
+	return d.Amend(ctx, id, rollchange.Request{MoveMeetingEnd: endsMs})
+}
+
+// CapProxies sets how many one member may hold.
+func (d *Desk) CapProxies(id string, most uint32) error {
 	d.acting.Lock()
 	defer d.acting.Unlock()
 	all, err := d.Proxies(id)
@@ -108,19 +138,29 @@ func (d *Desk) SetProxyRules(id string, most uint32, endsMs int64) error {
 			return problemf("%s holds more proxies than that. Withdraw some first.", proxy.Holder.Label())
 		}
 	}
-	if endsMs != 0 && endsMs <= time.Now().UnixMilli() {
-		return errMeetingOver
+	return d.db.Set(id, func(p *Poll) { p.Standing.MostProxies = most })
+}
+
+// shortestMotion is the least time that the meeting's end may leave for one.
+const shortestMotion = 2 * time.Minute
+
+// withinMeeting has a motion close no later than the proxies end, so that they last as long as it does.
+func withinMeeting(motion plan.Poll, e plan.Electorate) (plan.Poll, error) {
+	ends := time.UnixMilli(e.ProxiesEndMs)
+	closes, err := plan.ParseTime(motion.Closes, time.Now())
+	switch {
+	case err != nil || e.Proxies == 0 || !closes.After(ends):
+	case time.Until(ends) < shortestMotion:
+		return motion, Problem("The meeting is about to end, and its proxies with it. Choose a later end under Proxies, Rules.")
+	default:
+		motion.Closes = ends.UTC().Format(time.RFC3339)
 	}
-	return d.db.Set(id, func(p *Poll) {
-		if p.Standing.MostProxies = most; endsMs != 0 {
-			p.Standing.ProxiesEndMs = endsMs
-		}
-	})
+	return motion, nil
 }
 
 func isMeetingOver(p *Poll) bool { return p.Standing.ProxiesEndMs <= time.Now().UnixMilli() }
 
-// haveProxiesLapsed lets a motion that is open finish first.
+// haveProxiesLapsed waits for the seal of any poll that the proxies have outlasted, since their ballots may still be on the way.
 func (d *Desk) haveProxiesLapsed(p *Poll) (bool, error) {
 	if !p.IsRoll || p.Stage() != Voting || !isMeetingOver(p) || p.IsBeingAmended() || d.config.Registrar != nil {
 		return false, nil
@@ -129,7 +169,8 @@ func (d *Desk) haveProxiesLapsed(p *Poll) (bool, error) {
 		return false, err
 	}
 	open, err := pollsUnderWay(d.db.Tables, p)
-	return err == nil && !slices.ContainsFunc(open, func(p *Poll) bool { return p.InMeeting }), err
+	isOutlasted := func(poll *Poll) bool { return poll.Job != nil && poll.Job.ClosesMs() <= p.Standing.ProxiesEndMs }
+	return err == nil && !slices.ContainsFunc(open, isOutlasted), err
 }
 
 // endLapsedProxies decides in its own turn, since a proxy may have been given, or the end moved, since p was read.

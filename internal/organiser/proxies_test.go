@@ -34,6 +34,8 @@ type shareholder struct {
 type company struct {
 	society
 	all []*shareholder
+	// isOver says that the meeting has ended, and no giver has a link again yet.
+	isOver bool
 }
 
 const mostHeld = 2
@@ -45,8 +47,9 @@ func TestOneMemberHasOneVoteWhoeverHoldsIt(t *testing.T) {
 			bubble.Run(t, bubble.Config{Gateways: 2}, func(t *testing.T, n *bubble.Network) {
 				c := newCompany(wiredOfficeIn(t, n), seed)
 				for range 2 {
-					c.holdMotion()
+					c.holdMotion(false)
 				}
+				c.holdMotion(true)
 			})
 		})
 	}
@@ -73,11 +76,11 @@ func newCompany(o *office, seed uint64) *company {
 	o.must(o.launching(o.Context()))
 	o.await(isOpen)
 	c.front = o.id
-	o.must(o.SetProxyRules(c.front, mostHeld, 0))
+	o.must(o.CapProxies(c.front, mostHeld))
 	return c
 }
 
-func (c *company) holdMotion() {
+func (c *company) holdMotion(meetingsEnd bool) {
 	c.id = c.motion(c.front)
 	c.must(c.launching(c.Context()))
 	c.number = c.await(isOpen).Number
@@ -85,6 +88,9 @@ func (c *company) holdMotion() {
 		p.hasVoted = false
 	}
 	acts := []func(p, other *shareholder){c.give, c.give, c.give, c.give, c.withdraw, c.join, c.join, c.leave, c.replace, c.cast, c.cast}
+	if meetingsEnd {
+		acts = append(acts, c.endMeeting, c.endMeeting)
+	}
 	for range 40 {
 		c.handOut()
 		acts[c.lots.IntN(len(acts))](c.all[1+c.lots.IntN(len(c.all)-1)], c.all[c.lots.IntN(4)]) // the first stays, so that there is a roll
@@ -207,11 +213,41 @@ func (c *company) replace(_, p *shareholder) {
 	clear(p.passes)
 }
 
+// endMeeting lets the time come with no desk running, so that only the ledger can end the proxies. One member votes just before.
+func (c *company) endMeeting(_, early *shareholder) {
+	if !slices.ContainsFunc(c.all, func(p *shareholder) bool { return p.holder != nil }) {
+		return
+	}
+	ends := time.Now().Add(time.Minute)
+	if !c.amend(rollchange.Request{MoveMeetingEnd: ends.UnixMilli()}) {
+		c.Fatal("the meeting's end cannot be moved")
+	}
+	c.stop()
+	c.cast(early, nil)
+	time.Sleep(time.Until(ends))
+	c.isOver = true
+	if c.Amend(c.Context(), c.front, rollchange.Request{MoveMeetingEnd: ends.Add(time.Hour).UnixMilli()}) == nil {
+		c.Fatal("proxies that had ended have a later end")
+	}
+	for _, p := range c.all {
+		c.cast(p, nil)
+	}
+	c.isOver = false
+	c.restart()
+	c.await(func(Status) bool {
+		all, err := c.Proxies(c.front)
+		return err == nil && len(all.Held) == 0 && !c.poll().IsBeingAmended()
+	})
+	for _, p := range c.all {
+		p.holder = nil
+	}
+}
+
 // cast tries all that somebody has ever had. They must cast just the votes that are in their hands and not yet cast.
 func (c *company) cast(p, _ *shareholder) {
 	due := map[*shareholder]bool{}
 	for _, owner := range c.all {
-		if owner.isMember && !owner.hasVoted && (owner.holder == p || (owner == p && p.holder == nil)) {
+		if owner.isMember && !owner.hasVoted && ((owner.holder == p && !c.isOver) || (owner == p && p.holder == nil)) {
 			due[owner] = true
 		}
 	}
@@ -263,6 +299,22 @@ func TestProxiesEndWithTheMeeting(t *testing.T) {
 		}
 		own, err = o.Link(front, 2)
 		o.must(errors.Join(err, o.voteIn(status.Number, own)))
+	})
+}
+
+func TestAMotionClosesBeforeItsProxiesEnd(t *testing.T) {
+	inClub(t, func(o *office, _ *bubble.Network) {
+		front, ctx := o.makeRollCalmly(), o.Context()
+		o.must(o.Delegate(ctx, front, rollchange.Delegation{Giver: "Cy Lée", Holder: "bo@example.org", EndsMs: time.Now().Add(time.Minute).UnixMilli()}))
+		o.id = o.motion(front)
+		if err := o.Launch(ctx, o.id, funds); err == nil || !strings.Contains(err.Error(), "about to end") {
+			t.Fatalf("a motion in the meeting's last minute: %v", err)
+		}
+		ends := time.Now().Add(10 * time.Minute)
+		o.must(errors.Join(o.MoveMeetingEnd(ctx, front, ends.UnixMilli()), o.Launch(ctx, o.id, funds)))
+		if o.await(isOpen); !o.poll().Closes().Equal(ends.Truncate(time.Second)) {
+			t.Errorf("it closes at %v, and the meeting ends at %v", o.poll().Closes(), ends)
+		}
 	})
 }
 

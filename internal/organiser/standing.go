@@ -138,7 +138,7 @@ func (d *Desk) electorate(front string) (e plan.Electorate, err error) {
 			return rollchange.Error{Obstacle: rollchange.StaleRoll}
 		}
 		givers, err := tx.Members.List(p, store.Givers)
-		if e.Proxies = len(givers); e.Proxies > 0 && isMeetingOver(p) {
+		if e.Proxies, e.ProxiesEndMs = len(givers), p.Standing.ProxiesEndMs; e.Proxies > 0 && isMeetingOver(p) {
 			return rollchange.Error{Obstacle: rollchange.ProxiesLapsed}
 		}
 		return err

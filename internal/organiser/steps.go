@@ -48,7 +48,6 @@ func (d *Desk) settleAmendment(ctx context.Context, p *Poll, limit Limit) (refus
 			return err
 		}
 		if failure == nil {
-			p.Standing.ProxiesEndMs = cmp.Or(a.ProxiesEndMs, p.Standing.ProxiesEndMs)
 			if err := tx.Members.SetProfiles(p, a.Corrected); err != nil {
 				return err
 			}
@@ -174,6 +173,9 @@ func enterSteps(tx *store.Tables, p *Poll, registrar ed25519.PrivateKey, a *roll
 	for _, next := range a.Steps[:made] {
 		members := a.Members[a.Entered:next.End]
 		if next.Change != nil {
+			if next.Change.Follows == p.Ledger.Revision { // or the roll has been read since
+				p.Standing.ProxiesEndMs = cmp.Or(next.Change.ProxiesEndMs, p.Standing.ProxiesEndMs)
+			}
 			p.Ledger.Note(next.Change, rollchange.Raised(members))
 		}
 		if err := tx.History.Note(p, next.Change, members, a.Remakes); err != nil {

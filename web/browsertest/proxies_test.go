@@ -242,3 +242,33 @@ func TestAHolderIsShownEveryContestThatAwaitsAGiver(t *testing.T) {
 	voter.cast()
 	voter.awaitScreen("counted")
 }
+
+func TestAHolderIsToldThatAProxyHasEnded(t *testing.T) {
+	o := officeWithGroups(t, "Ann,ann@example.org,North\nBo,bo@example.org,North\nCy,cy@example.org,South\nDi,di@example.org,South\n")
+	roll := "#/poll/" + strings.Split(o.hash(), "/")[2]
+	o.click("#tab-proxies", "#new-proxy")
+	o.fill("proxy-ends", time.Now().Add(48*time.Hour).Format("2006-01-02T15:04"), "proxy-giver", "bo@example.org", "proxy-holder", "ann@example.org")
+	o.click("#give-proxy")
+	o.await("#outcome", "The proxy is given")
+	o.click("#proxy-rules")
+	o.fill("proxy-ends", time.Now().Add(24*time.Hour).Format("2006-01-02T15:04"))
+	o.click("#save-proxy-rules")
+	o.await("body:not(:has(dialog[open]))", "")
+	o.click("#tab-invitations")
+	links := o.savedLinks()
+	o.click("#tab-meeting", "#new-poll-on-roll", "#more")
+	o.fill("poll-title", "The kitchen", "poll-min_ballots", "1", "q0-text", "What shall we serve?", "q0-options", "Soup\nSalad")
+	o.launchAsItIs()
+
+	holder := o.browser.incognito(t, "").open(t, phone, links[0])
+	holder.wantTexts(contestTitles, "Your own vote", "Proxy for Bo")
+	holder.click(input("c0-q0", 0), input("c1-q0", 1))
+	holder.encrypt()
+	o.visit(roll + "/proxies")
+	o.click("#end-proxies", "#confirm")
+	o.await("main", "Nobody has given a proxy")
+	holder.cast()
+	holder.await("#c1-fate", "This proxy has ended")
+	holder.do(chromedp.Navigate("about:blank"), chromedp.Navigate(links[0]))
+	holder.await("#former-proxies", "Bo")
+}

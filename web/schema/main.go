@@ -50,7 +50,7 @@ var wanted = []struct {
 	{new(api.Signed), "nonce expiresMs signature"},
 	{new(api.Unlocked), "releaseHash"},
 	{new(api.Revoked), "serials"},
-	{new(api.RollChanged), "roll revision size generations listDigest"},
+	{new(api.RollChanged), "roll revision size generations listDigest proxiesEndMs"},
 	{new(api.Generation), whole},
 	{new(api.Amendment), "number settings"},
 	{new(api.Requested), whole},

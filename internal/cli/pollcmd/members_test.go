@@ -11,7 +11,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/cli/clitest"
 	"github.com/quorumglass/quorumglass/internal/cli/command"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 const unionsExport = "\ufeffNo,Prénom,Nom,Courriel,Région,Langue,Adresse,Mobile\n" +
@@ -108,16 +107,21 @@ func TestAUnionsOwnExportFromImportToProxies(t *testing.T) {
 	s.Says("results 2 --wait --json", `"option":"Ada","total":2}`, `"option":"Bram","total":1}`)
 }
 
-func TestBugAProxyOutlastsItsMeetingWithCommandsAlone(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestAProxyEndsWithItsMeetingWithCommandsAlone(t *testing.T) {
 	s := clitest.New(t)
 	s.Write("units.csv", "unit,name\n1,Ann\n2,Bo\n3,Cy\n")
 	s.Run("roll create units.csv --title Owners --member-column unit --credentials links.csv")
-	s.Run("poll create --roll-id 1 --kind motion --title Later --closes 7d --min-ballots 1")
+	s.Run("poll create --roll-id 1 --kind motion --title Later --closes 7d --earliest-close 0s --min-ballots 1")
 	s.Run("roll proxy 1 1 2 --open-polls-too --credentials proxy.csv")
+	s.Run("roll proxy 1 3 2 --open-polls-too --credentials used.csv")
+	s.Run("vote --poll 2 " + byMember(s, "used.csv")["3"]["link"] + " for")
 	s.Run("roll proxy 1 --until 2s")
 	time.Sleep(2 * time.Second) // the meeting is then over
-	s.Refused(command.ExitRefused, "Revoked", "vote --poll 2 "+byMember(s, "proxy.csv")["1"]["link"]+" for")
+	s.Refused(command.ExitRefused, "this proxy has ended with its meeting", "vote --poll 2 "+byMember(s, "proxy.csv")["1"]["link"]+" for")
+	s.Refused(command.ExitUsage, "have ended with the meeting", "roll proxy 1 --until 1h")
+	s.Run("roll proxy 1 --end --credentials own.csv")
+	s.Run("vote --poll 2 " + byMember(s, "own.csv")["1"]["link"] + " against")
+	s.Run("poll close 2")
+	s.Says("results 2 --wait --json", `"total":1}`)
+	s.Run("audit 2")
 }

@@ -34,15 +34,15 @@ func proxyCommand() *cobra.Command {
 voter number, weight and groups, so it counts once. Members are named as for "roll remove".
 "roll invite" mails the holder one link that casts their own vote and all their proxies.
 
-A proxy serves in every poll of the roll until it is withdrawn, or the meeting ends. The giver
-then gets a new link. A vote that was cast stands. With no members, this lists the proxies.`,
+A proxy serves in every poll of the roll until it is withdrawn, or the meeting ends. --withdraw
+and --end give the giver a new link. A vote that was cast stands. With no members, this lists the proxies.`,
 		Example: `  quorumglass roll proxy 7 ann@example.org bo@example.org --until "2030-05-01 22:00"
   quorumglass roll proxy 7 ann@example.org --withdraw
   quorumglass roll proxy 7 --end`,
 		Args: cobra.RangeArgs(1, 3),
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&pc.until, "until", "", "the `time` when the meeting ends; the roll then makes no poll until --end (default 24h from its first proxy)")
+	flags.StringVar(&pc.until, "until", "", "the `time` when the network ends the proxies; it can be moved until then (default 24h from its first proxy)")
 	flags.Var(&pc.most, "cap", "how many proxies one member may hold from now on, or 0 for any number")
 	// These two say what to do; there is no gain to measure. Give one to take proxies back (journal/proxies.md).
 	flags.BoolVar(&pc.withdraw, "withdraw", false, "take the giver's proxy back")
@@ -61,6 +61,9 @@ func (pc *proxyChange) describe(members []string) (err error) {
 	if pc.withdraw != (len(members) == 1) || (pc.end && len(members) > 0) || slices.Contains(members, "") {
 		return command.Usagef("give a giver and a holder, or a giver and --withdraw, or --end alone")
 	}
+	if pc.until != "" && (pc.withdraw || pc.end) {
+		return command.Usagef("--until goes with a giver and a holder, or alone")
+	}
 	if pc.until != "" {
 		ends, err := plan.ParseTime(pc.until, time.Now())
 		if err != nil {
@@ -69,20 +72,16 @@ func (pc *proxyChange) describe(members []string) (err error) {
 		pc.asked.EndsMs = ends.UnixMilli()
 	}
 	id := pc.register.ID
-	if pc.most.Given || (pc.until != "" && len(members) == 0) {
-		rules, err := pc.register.Proxies(id)
-		if pc.most.Given {
-			rules.Most = pc.most.Number
-		}
-		if err == nil {
-			err = pc.register.SetProxyRules(id, rules.Most, pc.asked.EndsMs)
-		}
-		if err != nil {
+	if pc.most.Given {
+		if err := pc.register.CapProxies(id, pc.most.Number); err != nil {
 			return err
 		}
 	}
 	if len(members) == 0 && !pc.end {
-		return nil
+		if pc.edit.MoveMeetingEnd = pc.asked.EndsMs; pc.until == "" {
+			return nil
+		}
+		return pc.register.explain(pc.register.CheckMeetingEnd(id, pc.asked.EndsMs))
 	}
 	members = append(members, "", "")
 	pc.asked.Giver, pc.asked.Holder = members[0], members[1]
@@ -117,7 +116,7 @@ func (v proxiesView) WriteText(w io.Writer) {
 	if len(v.Proxies) == 0 {
 		fmt.Fprintf(w, "No proxy is held on roll %d.\n", v.Roll)
 	} else {
-		fmt.Fprintf(w, "The meeting ends by %s (--until). When it has, run \"roll proxy %d --end\".\n", display.LocalTime(v.Until), v.Roll)
+		fmt.Fprintf(w, "Proxies count until %s (--until). After the meeting, \"roll proxy %d --end\" gives their givers new links.\n", display.LocalTime(v.Until), v.Roll)
 	}
 	if v.Cap > 0 {
 		fmt.Fprintf(w, "One member may hold at most %d.\n", v.Cap)

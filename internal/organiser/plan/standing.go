@@ -18,8 +18,9 @@ type Electorate struct {
 	Decimals count.Decimals
 	// Present are those of them who are at a meeting, or represented there.
 	Present organising.Size
-	// Proxies is how many are held.
-	Proxies int
+	// Proxies is how many are held, until ProxiesEndMs.
+	Proxies      int
+	ProxiesEndMs int64
 }
 
 // ProxyWarning is for a new poll that may not be the meeting's. It is empty if no proxy is held.

@@ -134,7 +134,7 @@ var obstacleWords = map[Obstacle]string{
 	GiverHolds:      "{voter} holds a proxy, which cannot be passed on. Withdraw that first.",
 	HoldsEnough:     "{voter} holds as many proxies as one member may, which is {count}.",
 	OtherPollOpen:   "Poll {count} is open, and is not one of the meeting's motions. The holder could vote in it for {voter}, who no longer could. To accept that, tick “In other open polls too”.",
-	ProxiesLapsed:   "The meeting is over, and its proxies are still held. End them under Proxies.",
+	ProxiesLapsed:   "The proxies have ended with the meeting, and their givers have no links yet. Press “End every proxy” under Proxies.",
 	NothingToRecall: "This console knows of that link already. Open “Add a voter” again.",
 }
 

@@ -7,8 +7,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
-// A proxy is the giver's own voter number at a new generation, whose link goes to another member. So the ledger sees only
-// a replaced link, and counts the number once whoever holds it. A link changes hands only with a new generation.
+// A proxy is the giver's own voter number at a new generation, whose link goes to another member. So the ledger counts
+// the number once whoever holds it. A link changes hands only with a new generation, and a proxy's is of the kind that the ledger ends.
 
 // A Proxy is zero for a member who has their own link. Holder is a [Member.ID].
 type Proxy struct {
@@ -27,6 +27,14 @@ type Delegation struct {
 
 // Gives is false of nil.
 func (g *Delegation) Gives() bool { return g != nil && g.Holder != "" }
+
+// proxiesEndMs is 0 if the request leaves the meeting's end as it is.
+func (r Request) proxiesEndMs() int64 {
+	if r.Delegate.Gives() {
+		return r.Delegate.EndsMs
+	}
+	return r.MoveMeetingEnd
+}
 
 func (d *draft) delegate() error {
 	g := d.Delegate

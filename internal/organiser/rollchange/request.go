@@ -22,6 +22,8 @@ type Request struct {
 	Renew *Renewal
 	// Delegate is only for a standing roll too, and comes with no other change.
 	Delegate *Delegation `json:",omitempty"`
+	// MoveMeetingEnd is a new time, in milliseconds, for the proxies that are held to end. It comes alone too.
+	MoveMeetingEnd int64 `json:",omitempty"`
 	// IsWhole says that Join is the whole roll. Members then get its weights and groups, and all others leave.
 	IsWhole bool
 	// NoWeights and NoGroups say that those of Join were not stated, and are only defaults.

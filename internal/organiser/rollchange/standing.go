@@ -21,8 +21,6 @@ type Amendment struct {
 	Named []Member `json:"named,omitempty"`
 	// Corrected keep their links too, and the ledger is told nothing of them.
 	Corrected []Member `json:"corrected_members,omitempty"`
-	// ProxiesEndMs, if set, becomes the roll's.
-	ProxiesEndMs int64 `json:"proxies_end_ms,omitempty"`
 	// Predecessors are those whose places pass to others.
 	Predecessors []Member `json:"predecessors,omitempty"`
 	// Admitted is what the open polls' will be, by their ids.
@@ -117,13 +115,11 @@ func (d *draft) editStanding() error {
 // amendment takes a headcount through the changes, and notes its digest after as many as one write can hold.
 func (d *draft) amendment() (*Amendment, *Headcount) {
 	a, heads := &Amendment{Tally: d.tally(), Named: d.named, Corrected: d.corrected, Remakes: d.remakes}, d.heads.clone()
-	if a.Updated = len(d.corrected); d.Delegate != nil {
-		a.ProxiesEndMs = d.Delegate.EndsMs
-	}
+	a.Updated = len(d.corrected)
 	addStep := func() {
 		change := &Change{Follows: d.Ledger.Revision + uint64(len(a.Steps)), Size: max(heads.numbers, d.Ledger.Size), Digest: heads.namedDigest()}
 		if len(a.Steps) == 0 {
-			change.UnlessVotedIn = d.guarded
+			change.UnlessVotedIn, change.ProxiesEndMs = d.guarded, d.proxiesEndMs()
 		}
 		a.Steps = append(a.Steps, Step{change, len(a.Members)})
 	}
@@ -132,11 +128,13 @@ func (d *draft) amendment() (*Amendment, *Headcount) {
 		v.Name = ""
 		heads.remove(v)
 	}
-	if len(d.named) > 0 && len(d.changes) == 0 {
+	if (len(d.named) > 0 || d.proxiesEndMs() != 0) && len(d.changes) == 0 {
 		addStep()
 	}
 	for i, c := range d.changes {
-		heads.apply(c)
+		if heads.apply(c); c.after.Proxy.Given {
+			c.after.Generation = records.AsProxy(c.after.Generation)
+		}
 		if a.Members = append(a.Members, c.after); c.isSuccession() {
 			a.Predecessors = append(a.Predecessors, *c.before)
 		}

@@ -39,7 +39,7 @@ type Standing struct {
 	Members   uint32     `json:"members"`
 	Amendment *Amendment `json:"amendment,omitempty"`
 	Former    FormerKeys `json:"former,omitempty"`
-	// MostProxies is how many one member may hold, or 0 for any number. ProxiesEndMs means nothing while none is held.
+	// MostProxies is how many one member may hold, or 0 for any number. ProxiesEndMs is the ledger's, and means nothing while none is held.
 	MostProxies  uint32 `json:"most_proxies,omitempty"`
 	ProxiesEndMs int64  `json:"proxies_end_ms,omitempty"`
 	// LeaversDated says that the history has those whom version 3.0 removed.
@@ -93,6 +93,8 @@ type Change struct {
 	Own    bool   `json:"own,omitempty"`
 	// UnlessVotedIn is set if it moves members between contests.
 	UnlessVotedIn []uint64 `json:"unless_voted_in,omitempty"`
+	// ProxiesEndMs, if set, becomes a standing roll's.
+	ProxiesEndMs int64 `json:"proxies_end_ms,omitempty"`
 	// Write is the signed write, once there is one.
 	Write []byte `json:"write,omitempty"`
 }

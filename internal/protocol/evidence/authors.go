@@ -132,7 +132,7 @@ func rollChangeDeed(changed *api.RollChanged, payer []byte) deed {
 		change := w.GetChangeRoll()
 		return change != nil && proto.Equal(changed, &api.RollChanged{
 			TimeMs: changed.GetTimeMs(), Roll: change.Roll, Revision: change.Follows + 1, Size: cmp.Or(change.Size, changed.GetSize()),
-			Generations: change.Generations, ListDigest: change.ListDigest,
+			Generations: change.Generations, ListDigest: change.ListDigest, ProxiesEndMs: change.ProxiesEndMs,
 		})
 	}}
 }

@@ -85,13 +85,13 @@ const vacantBits = 1<<16 - 1
 // IsVacant reports whether a voter number of this generation has no member.
 func IsVacant(generation uint32) bool { return generation&vacantBits == vacantBits }
 
-// NextGeneration returns the one for a member's new pass, or for their leaving.
+// NextGeneration returns the one for a member's own new pass, or for their leaving.
 func NextGeneration(last uint32, leaves bool) uint32 {
 	switch next := last + 1; {
 	case leaves:
 		return next | vacantBits
-	case IsVacant(next):
-		return next + 1
+	case IsVacant(next), IsProxy(next):
+		return (next | vacantBits) + 1
 	default:
 		return next
 	}

@@ -44,7 +44,7 @@ func (s *State) takeRows(bundle *api.Bundle, jobs []uint64) {
 		at, _ := slices.BinarySearch(jobs, row.Job)
 		j, verdict := s.open[row.Job], verdicts[at]
 		if verdict == taken {
-			verdict = j.judgeRow(row)
+			verdict = j.judgeRow(row, s.step.now)
 		}
 		if s.step.verdicts = append(s.step.verdicts, verdict); verdict != taken {
 			continue
@@ -128,7 +128,7 @@ func (s *State) judgeBundle(bundle *api.Bundle, id uint64, context []byte) api.R
 	return taken
 }
 
-func (j *openJob) judgeRow(row *api.Row) api.Reason {
+func (j *openJob) judgeRow(row *api.Row, now int64) api.Reason {
 	spec, turnout := j.record.Spec(), j.record.Turnout
 	switch {
 	case j.turns.Has(row.Serial, row.Turn):
@@ -139,7 +139,7 @@ func (j *openJob) judgeRow(row *api.Row) api.Reason {
 		return api.Reason_REASON_INELIGIBLE
 	case row.Turn > 0 && !j.turns.Has(row.Serial, row.Turn-1):
 		return api.Reason_REASON_TOO_EARLY
-	case j.record.NeedsCurrentPass(row.Turn) && j.hasRevoked(row):
+	case j.record.NeedsCurrentPass(row.Turn) && j.hasRevoked(row, now):
 		return api.Reason_REASON_REVOKED
 	case row.Turn > 0: // the boxes have checked that it has its parent's pass, so it adds no weight
 		return taken
@@ -149,8 +149,12 @@ func (j *openJob) judgeRow(row *api.Row) api.Reason {
 	return taken
 }
 
-func (j *openJob) hasRevoked(row *api.Row) bool {
-	return j.revoked.has(row.Serial) || (j.roll != nil && row.Generation < j.roll.generations[row.Serial])
+func (j *openJob) hasRevoked(row *api.Row, now int64) bool {
+	if j.revoked.has(row.Serial) {
+		return true
+	}
+	r := j.roll
+	return r != nil && (row.Generation < r.generations[row.Serial] || records.HasLapsed(row.Generation, r.record.ProxiesEndMs, j.record.ClosesMs(), now))
 }
 
 // awaitRows readies a job that has its key, and is not sealed, to take rows.

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -23,6 +24,7 @@ type roll struct {
 	record      *api.VoterRoll    // replaced, never changed
 	generations map[uint32]uint32 // by serial, of those that were raised
 	vacatedAt   map[uint32]uint64 // by serial, the revision that last raised each that is vacant
+	proxies     int               // how many of the generations are proxies'
 	jobs        []*openJob
 }
 
@@ -44,7 +46,12 @@ func (all *rolls) add(record *api.VoterRoll) *roll {
 func (all *rolls) raise(r *roll, generations []*api.Generation) {
 	all.generations -= len(r.generations)
 	for _, g := range generations {
-		r.generations[g.Serial] = g.Generation
+		if records.IsProxy(r.generations[g.Serial]) {
+			r.proxies--
+		}
+		if r.generations[g.Serial] = g.Generation; records.IsProxy(g.Generation) {
+			r.proxies++
+		}
 	}
 	all.generations += len(r.generations)
 }
@@ -75,6 +82,7 @@ func (all *rolls) close(r *roll) {
 	all.generations -= len(r.generations)
 	clear(r.generations)
 	clear(r.vacatedAt)
+	r.proxies = 0
 	r.record = proto.CloneOf(r.record)
 	r.record.Closed = true
 }
@@ -177,6 +185,9 @@ func checkChange(change *api.ChangeRoll) error {
 	if len(change.GetGenerations()) > records.MaxGenerations || len(change.GetUnlessVotedIn()) > maxJobsOfARoll {
 		return api.Refuse(api.Reason_REASON_MALFORMED, "a change raises at most %d generations, and names at most %d jobs", records.MaxGenerations, maxJobsOfARoll)
 	}
+	if change.GetProxiesEndMs() < 0 {
+		return api.Refuse(api.Reason_REASON_MALFORMED, "the end of the proxies is before 1970")
+	}
 	for i, g := range change.GetGenerations() {
 		if i > 0 && g.GetSerial() <= change.Generations[i-1].GetSerial() {
 			return api.Refuse(api.Reason_REASON_MALFORMED, "the generations are not by rising serial")
@@ -196,6 +207,10 @@ func (r *roll) checkChange(change *api.ChangeRoll, now int64) error {
 		if last := r.generations[g.Serial]; g.Generation <= last || g.Serial >= records.MaxRollSize {
 			return api.Refuse(api.Reason_REASON_INVALID_JOB, "voter %d of roll %d cannot go from generation %d to %d", g.Serial, change.Roll, last, g.Generation)
 		}
+	}
+	// A pass that has been refused for good must never count after all.
+	if end := r.record.ProxiesEndMs; change.ProxiesEndMs != 0 && r.proxies > 0 && records.HaveProxiesEnded(end, now) {
+		return api.Refuse(api.Reason_REASON_TOO_LATE, "the proxies of roll %d ended at %s; withdraw them all before you give any more", change.Roll, clock(end))
 	}
 	named := change.UnlessVotedIn
 	if !r.record.Standing {
@@ -235,6 +250,7 @@ func (s *State) changeRoll(r *roll, change *api.ChangeRoll, prepaid uint32) (lea
 	record.Size, record.ListDigest = max(record.Size, change.Size), change.ListDigest
 	record.Raised += min(uint32(len(change.Generations)), ^record.Raised)
 	record.Prepaid -= prepaid
+	record.ProxiesEndMs = cmp.Or(change.ProxiesEndMs, record.ProxiesEndMs)
 	r.record = record
 	s.rolls.raise(r, change.Generations)
 	var refilled []uint64 // since when each had been vacant
@@ -258,6 +274,7 @@ func (s *State) changeRoll(r *roll, change *api.ChangeRoll, prepaid uint32) (lea
 	}
 	return s.log(&api.Event{Kind: &api.Event_RollChanged{RollChanged: &api.RollChanged{
 		TimeMs: s.step.now, Roll: record.Id, Revision: record.Revision, Size: record.Size, Generations: change.Generations, ListDigest: record.ListDigest,
+		ProxiesEndMs: change.ProxiesEndMs,
 	}}})
 }
 

@@ -38,7 +38,14 @@ func (s *scenario) boxedCommand(id uint64) *rulespb.Command {
 		return s.write(keyOf("alice"), &api.Write{Action: &api.Write_MakeRoll{MakeRoll: made}})
 	case "replace":
 		roll := s.number("roll", 1)
-		return s.changeRoll("alice", raising(roll, s.state.Roll(roll).GetRevision(), uint32(s.number("serial", 0)), uint32(s.number("generation", 1))))
+		change := raising(roll, s.state.Roll(roll).GetRevision(), uint32(s.number("serial", 0)), uint32(s.number("generation", 1)))
+		if !s.directive.HasArg("serial") && s.directive.HasArg("proxies-end") {
+			change.Generations = nil
+		}
+		if s.directive.HasArg("proxies-end") {
+			change.ProxiesEndMs = epoch.Add(s.duration("proxies-end", 0)).UnixMilli()
+		}
+		return s.changeRoll("alice", change)
 	}
 	s.t.Fatalf("%s: no such directive", s.directive.Pos)
 	return nil

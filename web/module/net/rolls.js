@@ -17,9 +17,16 @@ import { checked, Refusal } from "../refusal.js";
  * @property {number} size
  * @property {number} revision
  * @property {string} [listDigest]
+ * @property {number} [proxiesEndMs]
  * @property {Map<number, number>} generations those that were raised, by voter number
  * @property {Map<number, number>} raisedAt the revision at which each last was
  */
+
+/** A generation's low 16 bits say what kind it is. */
+export const [generationSpan, proxyBits] = [2 ** 16, 2 ** 16 - 2];
+
+/** Whether a pass of this generation ends with its roll's proxies. */
+export const isProxy = (generation = 0) => generation % generationSpan === proxyBits;
 
 /** @type {(id: number, event: Record<string, any>) => Roll} */
 function rollMadeBy(id, { job, requested, rollMade, signed }) {
@@ -46,9 +53,9 @@ export async function firstRollFrom(call, evidence, id) {
 export async function laterRollFrom(call, evidence, known) {
   const roll = copyOf(known);
   /** @param {Record<string, any>} event */
-  const apply = ({ rollChanged: { roll: id, revision, size = 0, listDigest, generations = [] } }) => {
+  const apply = ({ rollChanged: { roll: id, revision, size = 0, listDigest, generations = [], proxiesEndMs } }) => {
     if (Number(id) !== roll.id || Number(revision) !== roll.revision + 1) throw new Error(`this is not the next change to roll ${roll.id}`);
-    applyChange(roll, { size, listDigest, generations });
+    applyChange(roll, { size, listDigest, generations, proxiesEndMs });
   };
   for (;;) {
     const afterRevision = roll.revision;
@@ -59,13 +66,14 @@ export async function laterRollFrom(call, evidence, known) {
   }
 }
 
-/** @typedef {{size?: number, listDigest?: string, unlessVotedIn?: number[], generations?: {serial?: number, generation: number}[]}} Change */
+/** @typedef {{size?: number, listDigest?: string, unlessVotedIn?: number[], proxiesEndMs?: number, generations?: {serial?: number, generation: number}[]}} Change */
 
 /** @type {(roll: Roll) => Roll} */
 const copyOf = (roll) => ({ ...roll, generations: new Map(roll.generations), raisedAt: new Map(roll.raisedAt) });
 
 /** @type {(roll: Roll, change: Change) => Roll} */
-function applyChange(roll, { size = 0, listDigest, generations = [] }) {
+function applyChange(roll, { size = 0, listDigest, generations = [], proxiesEndMs }) {
+  if (proxiesEndMs) roll.proxiesEndMs = Number(proxiesEndMs);
   Object.assign(roll, { revision: roll.revision + 1, size: Math.max(roll.size, size), listDigest });
   for (const { serial = 0, generation } of generations) {
     roll.generations.set(serial, generation);

@@ -56,7 +56,7 @@ function giveDialog({ ends_ms }, path) {
 function rulesDialog({ most, ends_ms }, path) {
   const asked = { most: most || undefined, ends: ends_ms ? localInput(ends_ms) : "" };
   const edit = editing(asked, "proxy");
-  const save = () => api("PUT", `${path}/proxies`, { most: asked.most, ends_ms: ends_ms && readLocal(asked.ends).getTime() }).then(closeDialog);
+  const save = () => api("PUT", `${path}/proxies`, { most: asked.most, ends_ms: ends_ms && asked.ends !== localInput(ends_ms) ? readLocal(asked.ends).getTime() : 0 }).then(closeDialog);
   dialog("Rules for proxies", form("save-proxy-rules", "Save", save, edit.number("most", "Most that one member may hold", "If empty: any number.", ""), ends_ms > 0 && endField(edit)));
 }
 

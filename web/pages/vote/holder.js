@@ -30,6 +30,8 @@ export class Holder {
   #isStanding = false;
   /** @type {() => string[]} */
   #givers = () => [];
+  /** @type {() => string[]} */
+  #formerGivers = () => [];
 
   /**
    * @param {Network} network
@@ -52,14 +54,16 @@ export class Holder {
     return this.#name;
   }
 
-  /** @param {() => string[]} givers */
-  showProxies(givers) {
-    this.#givers = givers;
+  /** @type {(givers: () => string[], formerGivers: () => string[]) => void} */
+  showProxies(givers, formerGivers) {
+    [this.#givers, this.#formerGivers] = [givers, formerGivers];
   }
 
   #proxyLine() {
-    const names = () => this.#givers().map((name, i) => [i > 0 && " · ", quoted(name)]);
-    return this.#givers().length > 0 && live(() => names().length > 0 && h("p.muted.small", { id: "proxies" }, say("proxy.held"), " ", names()));
+    /** @type {(id: string, key: string, names: string[]) => HTMLElement | false} */
+    const line = (id, key, names) => names.length > 0 && h("p.muted.small", { id }, say(key), " ", names.map((name, i) => [i > 0 && " · ", quoted(name)]));
+    const lines = () => [line("proxies", "proxy.held", this.#givers()), line("former-proxies", "proxy.former", this.#formerGivers())];
+    return lines().some(Boolean) && live(lines);
   }
 
   /** A page cannot know of links that were opened at another gateway's site, so anybody may give a name. @param {boolean} isBrief */

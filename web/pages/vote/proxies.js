@@ -36,7 +36,7 @@ export class Proxies {
       if (isNew) this.#givers.push({ voter, pass, name });
     }
     this.programme = new Programmes(network, () => [this.#holder, ...this.#inForce]);
-    person.showProxies(() => this.#inForce.map(nameOf));
+    person.showProxies(() => this.#inForce.map(nameOf), () => this.#givers.filter(({ isWithdrawn }) => isWithdrawn).map(nameOf));
   }
 
   get #inForce() {

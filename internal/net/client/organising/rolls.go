@@ -110,6 +110,7 @@ func (c *Client) rollFrom(ctx context.Context, g *client.Gateway, known *VoterRo
 func (r *VoterRoll) apply(change *api.RollChanged) {
 	raised := uint32(len(change.Generations))
 	r.Revision, r.Size, r.ListDigest = change.Revision, change.Size, change.ListDigest
+	r.ProxiesEndMs = cmp.Or(change.ProxiesEndMs, r.ProxiesEndMs)
 	r.Raised += min(raised, ^r.Raised)
 	r.Prepaid -= min(max(raised, 1), r.Prepaid)
 	for _, g := range change.Generations {
@@ -133,7 +134,7 @@ func (r *VoterRoll) After(change *api.ChangeRoll) *VoterRoll {
 		return r
 	}
 	next := &VoterRoll{proto.CloneOf(r.VoterRoll), maps.Clone(r.Generations), maps.Clone(r.RaisedAt), maps.Clone(r.Previous)}
-	next.apply(&api.RollChanged{Revision: r.Revision + 1, Size: max(r.Size, change.Size), ListDigest: change.ListDigest, Generations: change.Generations})
+	next.apply(&api.RollChanged{Revision: r.Revision + 1, Size: max(r.Size, change.Size), ListDigest: change.ListDigest, Generations: change.Generations, ProxiesEndMs: change.ProxiesEndMs})
 	return next
 }
 

@@ -31,6 +31,8 @@ func (d *delivery) outcome(f fate) (*api.Receipt, error) {
 	switch {
 	case f.receipt != nil:
 		return f.receipt, nil
+	case f.revoked && records.IsProxy(d.stub.Credential.Generation):
+		return nil, api.Refuse(api.Reason_REASON_REVOKED, "this proxy has ended with its meeting, or has been withdrawn")
 	case f.revoked:
 		return nil, api.Refuse(api.Reason_REASON_REVOKED, "this pass has been revoked")
 	case f.full:

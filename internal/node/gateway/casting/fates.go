@@ -3,6 +3,8 @@ package casting
 import (
 	"context"
 	"errors"
+	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,6 +54,8 @@ func (f finding) words(who awaited.Voter, timely bool) *api.Refusal {
 	switch {
 	case f.receipt != nil:
 		return api.Refuse(api.Reason_REASON_ALREADY_VOTED, "another ballot of voter %d has been counted", who.Serial)
+	case f.bar == api.Reason_REASON_REVOKED && records.IsProxy(who.Generation):
+		return api.Refuse(f.bar, "the proxy for voter %d has ended with its meeting, or has been withdrawn", who.Serial)
 	case f.bar == api.Reason_REASON_REVOKED:
 		return api.Refuse(f.bar, "this pass of voter %d has been withdrawn", who.Serial)
 	case f.bar == api.Reason_REASON_INELIGIBLE:
@@ -250,7 +254,29 @@ func (f finder) findLimits(ctx context.Context, record *api.Job, voters []awaite
 			findings[i].bar = api.Reason_REASON_OVER_WEIGHT
 		}
 	}
-	return findings, err
+	if err != nil || !slices.ContainsFunc(voters, func(who awaited.Voter) bool { return records.IsProxy(who.Generation) }) {
+		return findings, err
+	}
+	return findings, f.findLapsed(ctx, record, voters, findings)
+}
+
+// findLapsed adds one replica's word on the proxies that have ended. The close is read last, since it can move until it comes.
+func (f finder) findLapsed(ctx context.Context, record *api.Job, voters []awaited.Voter, findings []finding) error {
+	roll, err := f.ledger.GetRoll(ctx, &api.GetRollRequest{Id: record.RollID(), AfterRevision: math.MaxUint64})
+	if !roll.GetProxiesEnded() {
+		return err
+	}
+	response, err := f.ledger.GetJob(ctx, &api.GetJobRequest{Id: record.Id})
+	if err != nil {
+		return err
+	}
+	endMs := roll.GetRoll().GetProxiesEndMs()
+	for i, who := range voters {
+		if record.NeedsCurrentPass(who.Turn) && records.HasLapsed(who.Generation, endMs, response.GetJob().ClosesMs(), endMs) {
+			findings[i].bar = api.Reason_REASON_REVOKED
+		}
+	}
+	return nil
 }
 
 // receipt returns the proved receipt of a voter's turn, from one replica.

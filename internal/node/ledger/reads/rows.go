@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/cost"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/state"
@@ -115,12 +116,13 @@ func (s *Service) ListRows(ctx context.Context, request *api.ListRowsRequest) (*
 
 func (s *Service) GetRoll(ctx context.Context, request *api.GetRollRequest) (*api.GetRollResponse, error) {
 	return page(ctx, s, func() (*api.GetRollResponse, error) {
+		appliedMs := s.state.Summary().TimeMs // first, since until then the end can move
 		roll, leaves, err := s.state.Roll(request.Id, request.AfterRevision, rollChangesPage)
 		if err != nil {
 			return nil, err
 		}
 		proof, err := s.prover.Prove(ctx, leaves...)
-		return &api.GetRollResponse{Roll: roll, Proof: proof}, err
+		return &api.GetRollResponse{Roll: roll, Proof: proof, ProxiesEnded: records.HaveProxiesEnded(roll.ProxiesEndMs, appliedMs)}, err
 	})
 }
 

@@ -29,7 +29,9 @@ function fateOf({ view, poll, contest }) {
       const [heading, lead] = wordsOfReceipt(view.kind, view.receipt, /** @type {any} */ (view));
       return poll.failure ? failed(poll) : { screen: view.kind, tone: isGood(view.kind) ? "good" : "plain", heading: say(heading), lead: say(lead, { serial: String(view.receipt.serial) }) };
     }
-    case "refused": return { screen: "refused", tone: "warn", ...wordsOfRefusal(view.error), isUnsure: !isFinal(view.error) };
+    case "refused":
+      if (contest.giver && view.error.reason === "Revoked" && isFinal(view.error)) return worded("refused", "warn", "proxy.ended");
+      return { screen: "refused", tone: "warn", ...wordsOfRefusal(view.error), isUnsure: !isFinal(view.error) };
     case "failed": return failed(view.poll);
     case "lost": return worded("lost", "warn", "lost");
     case "missing": return worded("waiting", "warn", "election.missing");

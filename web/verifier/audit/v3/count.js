@@ -80,6 +80,7 @@ export class Count {
     notAdded(inElectorate(spec, cell), `voter number ${serial} is not in the contest's electorate`);
     const mayBeOld = turn > 0 && this.#poll.edition < 5;
     notAdded(mayBeOld || row.generation >= this.#roll.generationOf(serial), `voter number ${serial} voted with a pass that had been replaced`);
+    notAdded(mayBeOld || !this.#roll.hasLapsed(row.generation, this.#poll.closesMs, timeMs), `voter number ${serial} voted by a proxy that had ended`);
     if (turn > 0) return;
     rule(this.turnout.ballots <= spec.maxVoters && this.turnout.weight <= spec.maxWeight, `voter number ${serial} took the poll beyond its cap`);
   }
@@ -102,10 +103,10 @@ export class Count {
   }
 
   /** @param {import("./roll.js").Change} change */
-  changeRoll({ rollChanged: { revision, size, generations }, guarded }) {
+  changeRoll({ rollChanged: { revision, size, generations, proxiesEndMs }, guarded }) {
     // A change after the close keeps passes out, but admits nobody.
     const counts = revision <= this.#poll.record.final.roll?.revision;
-    this.#roll.apply({ generations, size: counts ? size : this.#roll.size });
+    this.#roll.apply({ generations, proxiesEndMs, size: counts ? size : this.#roll.size });
     if (counts) this.#revision = revision;
     rule(!guarded || generations.every(({ serial }) => !this.voters.has(serial)), `revision ${revision} of the roll replaced a pass that had voted`);
   }

@@ -18,10 +18,14 @@ const logged = requiring("not in the log");
 /** @param {number} generation */
 const isVacant = (generation) => generation % 2 ** 16 === 2 ** 16 - 1;
 
+/** @param {number} generation */
+const isProxy = (generation) => isVacant(generation + 1);
+
 /** A Roll is a roll as some of its changes have left it. */
 export class Roll {
   /** @type {Map<number, number>} */
   #generations = new Map();
+  #proxiesEndMs = 0n;
   raised = 0;
 
   /** @param {number} size */
@@ -35,8 +39,24 @@ export class Roll {
     return this.#generations.get(serial) ?? 0;
   }
 
-  /** @param {Pick<Message<"RollChanged">, "size" | "generations">} change */
-  apply({ size, generations }) {
+  /** @param {bigint} timeMs */
+  #haveProxiesEnded(timeMs) {
+    return this.#proxiesEndMs !== 0n && this.#proxiesEndMs <= timeMs;
+  }
+
+  /** @param {bigint} timeMs */
+  hasEndedProxies(timeMs) {
+    return this.#haveProxiesEnded(timeMs) && [...this.#generations.values()].some(isProxy);
+  }
+
+  /** A proxy that lasts until a poll's close lasts until its seal. @type {(generation: number, closesMs: bigint, timeMs: bigint) => boolean} */
+  hasLapsed(generation, closesMs, timeMs) {
+    return isProxy(generation) && this.#haveProxiesEnded(timeMs) && this.#proxiesEndMs < closesMs;
+  }
+
+  /** @param {Pick<Message<"RollChanged">, "size" | "generations" | "proxiesEndMs">} change */
+  apply({ size, generations, proxiesEndMs }) {
+    this.#proxiesEndMs = proxiesEndMs || this.#proxiesEndMs;
     this.size = size;
     this.raised += generations.length;
     for (const { serial, generation } of generations) this.#generations.set(serial, generation);
@@ -86,6 +106,7 @@ function checkChange({ network, spec }, roll, { rollChanged: change, signed: [wr
   rule(changeRoll.size ? size >= roll.size : size === roll.size, `revision ${revision} gives the roll the wrong size`);
   const rising = generations.every(({ serial, generation }, i) => serial > (generations[i - 1]?.serial ?? -1) && generation > roll.generationOf(serial));
   rule(generations.length <= 1000 && rising, `revision ${revision} of the roll has the wrong generations`);
+  rule(!change.proxiesEndMs || !roll.hasEndedProxies(change.timeMs), `revision ${revision} of the roll revives proxies that had ended`);
   return changeRoll;
 }
 
