@@ -36,6 +36,6 @@ Of three saves at once, two were merged and the one that clashed was told. A res
 
 ## Still open
 
-**With commands alone, a proxy outlasts `--until` in polls that are open.** The ledger has no expiry for a link, and no command runs at that time. An expiry in the pass needs a new rule and both audits. Refusing a proxy while any poll closes after the meeting would shut out a motion with advance votes, which is given a late close and closed by hand. `TestBugAProxyOutlastsItsMeetingWithCommandsAlone` shows it.
+**With commands alone, a proxy outlasts `--until` in polls that are open.** The ledger has no expiry for a link, and no command runs at that time. An expiry in the pass needs a new rule and both audits. Refusing a proxy while any poll closes after the meeting would shut out a motion with advance votes, which is given a late close and closed by hand. It has since been [mended with that rule](proxies.md#the-end).
 
 Wording can still ask a member to paste their link somewhere, and a mail program that joins the words between `<` and `>` into one address would undo the space. None was tried. The log keeps only the first 4,000 characters of a wording.

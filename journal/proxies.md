@@ -6,15 +6,35 @@
 |---|---|
 | Add the giver's weight to the holder's | Dropped. The holder could not vote two ways, and a sum of public weights shows votes |
 | Send the holder the giver's present link | Dropped. Both could use it, and it could not be taken back |
-| The giver's own number at a new generation | **Chosen.** The ledger sees a replaced link, so no rule and neither audit changed |
+| The giver's own number at a new generation | **Chosen.** The ledger counts the number once, as for any replaced link |
 
 A link changes hands only with a new generation. So replacing a holder's link reissues their proxies, and a holder who leaves gives them back.
 The holder's link carries each proxy after its `#`, so the page needs no lookup, and the network does not learn from it who holds what. Ballots cast together may still suggest that. A letter has three proxies to a QR code, to keep it readable.
-
-The ledger has no expiry for a link, so the end of the meeting is the organiser's act. A console does it by itself, once no motion is open. The commands run only when called, so after the end they refuse new polls until `--end`.
 
 `--withdraw` and `--end` say what to do. `--open-polls-too` is off because a proxy would otherwise give its holder a vote in a poll that the giver did not mean.
 
 A holder must be a member, since the cap and attendance both need to know who they are. The libraries have no proxies: their caller keeps the list, and can use `replace`.
 
 `TestOneMemberHasOneVoteWhoeverHoldsIt` draws orders of joining, leaving, proxies and votes, and compares a real network with a plain model.
+
+## The end
+
+At first the ledger had no expiry for a link, and the end was the organiser's act. With commands alone nothing runs at that time, so [a holder still voted](a-homeowners-meeting.md#still-open) in the roll's other open polls.
+
+| Option | Outcome |
+|---|---|
+| Refuse a proxy while any poll closes after the meeting | Dropped. It shuts out a motion with advance votes |
+| Sign the time into the pass | Dropped. A row would have to carry it, which changes what boxes sign and the log hashes. A meeting that runs late would need new links for every holder |
+| The ledger raises the generations itself, at the time | Dropped. Every revision is the registrar's signed word, and writers follow revisions |
+| A time in the log with each generation | Dropped. Moving it would take a write for each thousand proxies, and a new index in each replica |
+| A kind of generation, and one time in the roll's record | **Chosen.** The kind is in the signed pass and in every row already. One write moves the end, and nothing new is stored but a number |
+
+None of the others was built. The rule costs a row one mask and two comparisons.
+
+- **The seal.** Judging by the row's time alone would lose a timely ballot to an outage, in a motion that closes as the meeting ends. So the end does not apply in a poll that closes by it. In a poll that closes later, a ballot that is sent before the end and logged after it is refused, as after a withdrawal, and its giver can still vote. A gateway's ticket could date it, but then one gateway's word would decide whose vote it is.
+- **No revival.** The log proves a refusal for good. So an end that has come cannot move until every proxy is withdrawn.
+- **A motion.** A console used to let an open motion finish before it ended the proxies. Now a motion closes by the end, and none opens in the last two minutes. A chair who extends a motion beyond the end, or brings the end forward, does cut holders off.
+- **The giver** has no link from the end until the organiser gives them one. A link that was issued beforehand would have a higher generation, and so would vote during the meeting too.
+- **Polls of edition 4** on such a roll refuse an ended proxy's first ballot. They let any replaced pass change its vote, and so this one too.
+- **Tools of 3.1** refuse a leaf with a field that they do not know, so they neither read the roll nor pass its polls. Their `vote` casts a proxy's pass, and the ledger judges it.
+- **Lost:** the log now shows which voter numbers are proxies. Before, a proxy looked like any replaced link.
