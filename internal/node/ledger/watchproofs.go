@@ -42,16 +42,17 @@ func (s *watchStream) provedBefore(job *api.Job) bool {
 	return had >= len(job.Leaves) && !job.Stage.Final()
 }
 
-// newsIn spares a member the leaves that it has had, which are most of what it would decode at the close.
-func (s *watchStream) newsIn(job *api.Job, proof *api.LogProof) *api.LogProof {
+// oldLeaves notes that a job is being proved, and returns how many of its leaves the member has had.
+// At the close those are most of what it would decode, and the ones that the replica would have to read from its disk.
+func (s *watchStream) oldLeaves(job *api.Job) int {
 	if !s.wantsOnlyNews() {
-		return proof
+		return 0
 	}
-	had := min(s.proved[job.Id], len(proof.Leaves)-1)
-	if s.proved[job.Id] = len(proof.Leaves); job.Stage.Final() {
+	had := min(s.proved[job.Id], len(job.Leaves)-1)
+	if s.proved[job.Id] = len(job.Leaves); job.Stage.Final() {
 		delete(s.proved, job.Id)
 	}
-	return &api.LogProof{Checkpoint: proof.Checkpoint, Leaves: proof.Leaves[had:]}
+	return had
 }
 
 // withoutMilestones halves what each member must decode in a poll's busiest second.

@@ -34,7 +34,7 @@ func (s *Service) GetJob(ctx context.Context, request *api.GetJobRequest) (*api.
 		response.Keepers, err = s.state.Keepers(request.Id)
 	}
 	if err == nil && request.WithProof {
-		response.Proof, err = s.prover.ProveJob(ctx, record)
+		response.Proof, err = s.prover.ProveJob(ctx, record, 0)
 	}
 	if err == nil && request.WithProof {
 		response.Notes, err = s.notesOf(ctx, record)

@@ -27,8 +27,8 @@ type Prover struct {
 	patience time.Duration
 	waits    prometheus.Observer
 	latest   atomic.Pointer[Published]
-	// jobProofs are kept under the index of their last leaf.
-	jobProofs *cache.Cache[uint64, *api.LogProof]
+	// jobProofs are kept under the indexes of their first and last leaves.
+	jobProofs *cache.Cache[[2]uint64, *api.LogProof]
 }
 
 // A Published checkpoint is the replica's latest until Replaced is closed. The first has no text.
@@ -42,7 +42,7 @@ func (p *Published) Covers(size uint64) bool { return p.Checkpoint != "" && p.Si
 
 // NewProver returns one that waits for signatures for at most patience, and tells waits how many seconds each wait took.
 func NewProver(s *state.State, patience time.Duration, waits prometheus.Observer) *Prover {
-	p := &Prover{state: s, patience: patience, waits: waits, jobProofs: cache.New[uint64, *api.LogProof](jobProofBudget)}
+	p := &Prover{state: s, patience: patience, waits: waits, jobProofs: cache.New[[2]uint64, *api.LogProof](jobProofBudget)}
 	p.latest.Store(&Published{Replaced: make(chan struct{})})
 	return p
 }
@@ -91,16 +91,17 @@ func (p *Prover) Prove(ctx context.Context, leaves ...uint64) (*api.LogProof, er
 	return p.state.Prove(cosigned, leaves...)
 }
 
-// ProveJob shows a record's milestones. A whole committee asks for the same ones
+// ProveJob shows a record's milestones, but for the first skip. A whole committee asks for the same ones
 // at once, so the proof is shared, and must not be modified.
-func (p *Prover) ProveJob(ctx context.Context, record *api.Job) (*api.LogProof, error) {
-	last := slices.Max(record.Leaves)
+func (p *Prover) ProveJob(ctx context.Context, record *api.Job, skip int) (*api.LogProof, error) {
+	leaves := record.Leaves[skip:]
+	last := slices.Max(leaves)
 	cosigned, err := p.Await(ctx, last+1)
 	if err != nil {
 		return nil, err
 	}
-	return p.jobProofs.Get(ctx, last, func() (*api.LogProof, int, error) {
-		proof, err := p.state.Prove(cosigned, record.Leaves...)
+	return p.jobProofs.Get(ctx, [2]uint64{leaves[0], last}, func() (*api.LogProof, int, error) {
+		proof, err := p.state.Prove(cosigned, leaves...)
 		return proof, proto.Size(proof), err
 	})
 }
