@@ -4,18 +4,24 @@ import (
 	"cmp"
 	"context"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/box/line"
 	"github.com/quorumglass/quorumglass/internal/node/box/store"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 )
 
 // The line is looked at so often while polls wait. A look that comes lateLook late shows that this machine is busy.
 const lookEvery, lateLook = 50 * time.Millisecond, 10 * time.Millisecond
+
+// A share that has been at this box for longWait is not merely on its way.
+const longWait = time.Second
 
 // totals gives a [tally] to each poll that is sealed, or has rows enough to be worth adding up beforehand.
 // The others cost nothing: their few ciphertexts are read at the seal.
@@ -79,10 +85,37 @@ func (all *totals) note(jobs []uint64) {
 	all.call()
 }
 
+// noteLog shows the line what the leaves say of its shard's shares, and of the other shards' polls.
+func (all *totals) noteLog(leaves []*evidence.Leaf) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	isShare := func(piece *api.Worked_Piece) bool { return piece.Kind == api.Worked_KIND_SHARE }
+	for _, leaf := range leaves {
+		switch kind := leaf.Kind.(type) {
+		case *api.Event_Sealed:
+			all.line.NoteSeal(leaf.Job)
+		case *api.Event_Final:
+			all.line.NoteFinal(leaf.Job)
+		case *api.Event_Worked:
+			if kind.Worked.Shard == all.o.shard && slices.ContainsFunc(kind.Worked.Pieces, isShare) {
+				all.line.NoteShares(all.o.ledger.Now())
+			}
+		}
+	}
+}
+
+// heldUp reports whether the polls that have their places are waiting for the ledger or the boxes, and not for their members.
+func (all *totals) heldUp() bool {
+	return all.o.holder.LongestWait() >= longWait || all.line.Mostly(func(job uint64) bool { return all.tallies[job] != nil })
+}
+
 // call wakes the tallies whose turn has come.
 func (all *totals) call() {
 	now := all.o.ledger.Now() // as the deadlines are
 	swamped := all.o.ledger.Pool.Swamped()
+	if all.waiting.Load() && (swamped || all.heldUp()) {
+		all.line.NoteHoldUp(now)
+	}
 	all.line.NoteLoad(now, swamped || (all.recall != nil && time.Since(all.recallAt) >= lateLook))
 	called, wake := all.line.Call(now, swamped)
 	all.waiting.Store(!wake.IsZero())

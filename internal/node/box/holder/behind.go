@@ -40,8 +40,22 @@ func (d *delays) noteLack() {
 func (d *delays) behind() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	oldest := d.waits.Front()
-	return time.Since(d.lackedAt) < intake.WorkLag || (oldest != nil && time.Since(oldest.Value.(time.Time)) >= intake.WorkLag)
+	return time.Since(d.lackedAt) < intake.WorkLag || d.longest() >= intake.WorkLag
+}
+
+// longest needs d.mu held.
+func (d *delays) longest() time.Duration {
+	if oldest := d.waits.Front(); oldest != nil {
+		return time.Since(oldest.Value.(time.Time))
+	}
+	return 0
+}
+
+// LongestWait returns for how long the oldest work at this box has been waiting.
+func (h *Holder) LongestWait() time.Duration {
+	h.delays.mu.Lock()
+	defer h.delays.mu.Unlock()
+	return h.delays.longest()
 }
 
 // Waiting notes that some work waits at this box until done is called. If that takes long, the box is behind.

@@ -25,10 +25,6 @@ const (
 	// A poll has if it took brisk, which is more than distance takes, or a quarter and slack more than the first ones did.
 	brisk, slack            = 2 * time.Second, 50 * time.Millisecond
 	leastPlaces, mostPlaces = 100, 1024
-	// idleGrowth takes them from the least to the most within a member's 5 s.
-	idleGrowth = 4
-	// calm is how soon a small machine that stays idle gets the least places, and longer than a distant poll takes. Until then it has only as many as its processors can end briskly.
-	calm = 700 * time.Millisecond
 )
 
 // A Line is for one goroutine at a time.
@@ -42,10 +38,10 @@ type Line struct {
 	// inside has the polls that hold a place, and when each was called.
 	inside map[uint64]time.Time
 	// moved is when a place was last taken, or left by a poll that ended.
-	moved time.Time
-	// stirred is when the machines were last found busy, or the places were last widened for their being idle.
-	stirred time.Time
-	pace    pace
+	moved     time.Time
+	stillness stillness
+	pace      pace
+	others    others
 	// ended counts the polls of this rush that have ended after their call, and unended those that have not.
 	ended, unended int
 }
@@ -92,7 +88,7 @@ func (l *Line) Join(id uint64, sealed, deadline time.Time) {
 		return
 	}
 	if len(l.waiting)+len(l.inside) == 0 {
-		l.places, l.ended, l.pace = l.first, 0, pace{}
+		l.places, l.ended, l.pace, l.stillness, l.others = l.first, 0, pace{}, stillness{}, others{}
 	}
 	p := &poll{id: id, deadline: deadline, called: deadline.Sub(sealed) < 2*Patience}
 	if l.polls[id] = p; p.called {
@@ -117,26 +113,15 @@ func (l *Line) End(id uint64, now time.Time) {
 	}
 	maps.DeleteFunc(l.inside, func(other uint64, at time.Time) bool { return other == id || called.Sub(at) >= Patience })
 	queued := l.pace.queued(now.Sub(called), int(l.first))
-	switch l.moved = now; {
+	if l.others.ahead(l.ended, len(l.waiting)+len(l.inside)) {
+		queued = now.Sub(called) >= lagging
+	}
+	switch l.moved, l.stillness.since = now, now; {
 	case len(l.waiting) == 0: // so the places are not what sets the pace
 	case !queued:
 		l.places = min(l.places+1, mostPlaces)
 	default:
 		l.places = max(l.places-0.5, min(leastPlaces, l.first))
-	}
-}
-
-// NoteLoad is told several times a second, while polls wait, whether any machine is known to be busy. If none has
-// been for as long as a poll takes, and yet no poll has ended, the places are held for want of members. So there are more.
-func (l *Line) NoteLoad(now time.Time, busy bool) {
-	switch still := min(now.Sub(l.stirred), now.Sub(l.moved)); {
-	case busy:
-		l.stirred = now
-	case len(l.inside) < int(l.places):
-	case still >= brisk:
-		l.places, l.stirred = min(idleGrowth*l.places, mostPlaces), now
-	case still >= calm:
-		l.places = max(l.places, leastPlaces)
 	}
 }
 
@@ -156,6 +141,9 @@ func (l *Line) Call(now time.Time, swamped bool) (called []uint64, wake time.Tim
 		}
 		if len(l.inside) < int(l.places) {
 			l.inside[p.id], l.moved = now, now
+			if l.stillness.since.IsZero() {
+				l.stillness.since = now
+			}
 		} else if last := l.lastCall(p, swamped); now.Before(last) {
 			return called, slices.MinFunc([]time.Time{last, l.moved.Add(patience)}, time.Time.Compare)
 		}

@@ -149,17 +149,89 @@ func waitBehind(stuck int, busy bool) (wait time.Duration) {
 }
 
 func TestOnlyIdleMachinesLetMorePollsPastStuckOnes(t *testing.T) {
-	if few, many, busy := waitBehind(300, false), waitBehind(1000, false), waitBehind(100, true); few != brisk || many != 2*brisk || busy != Patience {
+	if few, many, busy := waitBehind(300, false), waitBehind(1000, false), waitBehind(100, true); few != brisk || many != 2*brisk || busy != hush {
 		t.Errorf("a poll waits %v behind 300, %v behind 1,000, and on busy machines %v behind 100", few, many, busy)
 	}
 }
 
-func TestBugAPollsTurnComesAfterItsMembersFiveSeconds(t *testing.T) {
+func TestAPollsTurnComesWithinItsMembersFiveSeconds(t *testing.T) {
+	if idle, busy := waitBehind(2000, false), waitBehind(300, true); max(idle, busy) >= 5*time.Second {
+		t.Errorf("a poll waits %v behind 2,000 stuck ones, and on busy machines %v behind 300", idle, busy)
+	}
+}
+
+func TestBugAPollsTurnComesLateBehindThousandsThatAreStuck(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
-	if idle, busy := waitBehind(2000, false), waitBehind(300, true); max(idle, busy) >= 5*time.Second {
-		t.Errorf("a poll waits %v behind 2,000 stuck ones, and on busy machines %v behind 300", idle, busy)
+	if idle, busy := waitBehind(2500, false), waitBehind(600, true); max(idle, busy) >= 5*time.Second {
+		t.Errorf("a poll waits %v behind 2,500 stuck ones, and on busy machines %v behind 600", idle, busy)
+	}
+}
+
+// calledWithin counts the polls that a line of 16 places calls in 4.5 s, while none ends.
+func calledWithin(busy bool, note func(*Line, time.Time)) (called int) {
+	l := lineOf(16, 1000)
+	for now := noon; now.Sub(noon) <= 4500*time.Millisecond; now = now.Add(50 * time.Millisecond) {
+		note(l, now)
+		l.NoteLoad(now, busy)
+		ids, _ := l.Call(now, false)
+		called += len(ids)
+	}
+	return called
+}
+
+func TestPollsAreNotTakenForStuckWhileTheLedgerOrTheProcessorsHoldThemUp(t *testing.T) {
+	if called := calledWithin(false, (*Line).NoteHoldUp); called != leastPlaces {
+		t.Errorf("%d polls were called while the ledger had no leader", called)
+	}
+	if called := calledWithin(true, (*Line).NoteShares); called != 16 {
+		t.Errorf("%d polls were called while busy machines were making shares", called)
+	}
+	if called := calledWithin(true, func(*Line, time.Time) {}); called != 16+leastPlaces {
+		t.Errorf("%d polls were called on busy machines, behind some that had no members", called)
+	}
+}
+
+// The ledger ends 1,000 polls a second, and a shard's boxes 200. The last shard's polls take longer than the others'.
+func TestShardsThatShareALedgerEndTogether(t *testing.T) {
+	const shards, each, tick = 8, 2500, 10 * time.Millisecond
+	lines, left, endedAt := make([]*Line, shards), make([]int, shards), make([]time.Duration, shards)
+	for shard := range lines {
+		lines[shard], left[shard] = New(128), each
+		for id := range uint64(each) {
+			lines[shard].Join(id*shards+uint64(shard), noon, noon.Add(time.Minute))
+		}
+		for id := range uint64(shards * each) {
+			lines[shard].NoteSeal(id)
+		}
+	}
+	var queue []uint64
+	atBoxes := make([][]uint64, shards)
+	arrivals := map[time.Time][]uint64{}
+	for now := noon; slices.Max(left) > 0; now = now.Add(tick) {
+		for shard, l := range lines {
+			called, _ := l.Call(now, false)
+			way := 600 * time.Millisecond
+			if shard == shards-1 && now.Sub(noon) > time.Second {
+				way += 500 * time.Millisecond
+			}
+			atBoxes[shard] = append(atBoxes[shard], called...)
+			passed := min(len(atBoxes[shard]), 2)
+			arrivals[now.Add(way)], atBoxes[shard] = append(arrivals[now.Add(way)], atBoxes[shard][:passed]...), atBoxes[shard][passed:]
+		}
+		queue = append(queue, arrivals[now]...)
+		for range min(len(queue), 10) {
+			id, shard := queue[0], queue[0]%shards
+			lines[shard].End(id, now)
+			for _, l := range lines {
+				l.NoteFinal(id)
+			}
+			queue, left[shard], endedAt[shard] = queue[1:], left[shard]-1, now.Sub(noon)
+		}
+	}
+	if last := slices.Max(endedAt); last > 23*time.Second {
+		t.Errorf("the shards ended after %v, and the ledger needed 20 s", endedAt)
 	}
 }
 
