@@ -85,7 +85,7 @@ func (r *StandingRoll) Move(ctx context.Context, place uint32, group string, mem
 		if err != nil {
 			return nil, err
 		}
-		member.Generation++
+		member.Generation = renewed(member.Generation)
 		cells := cellsOf(roll, []Voter{members.Voters[place], list[place]})
 		guarded, err := r.guard(ctx, roll.Id, cells[0], cells[1])
 		return &api.ChangeRoll{Generations: []*api.Generation{member}, UnlessVotedIn: guarded}, err

@@ -68,6 +68,8 @@ type Question struct {
 	Seats    uint32
 	Funds    uint64
 	Majority Majority
+	// MajorityOf is whom that is a part of.
+	MajorityOf Base
 	// Meek counts an STV by Meek's rule. It is off because the Scottish rule can be checked by hand; set it if your
 	// rules name it (journal/counting-rules.md).
 	Meek bool
@@ -77,6 +79,8 @@ type Question struct {
 type Voter struct {
 	Weight uint64
 	Group  string
+	// MemberNo is your own number for them, and is not sent. All have one, or none. No two may differ only in case, or in zeros at the start.
+	MemberNo string
 }
 
 // Cell returns the Group of a voter who is in these groups, one of each breakdown. None may have a | in its name.
@@ -115,6 +119,8 @@ type Poll struct {
 	WeightDecimals uint32
 	// With less weight than the Quorum, the counts are published and nobody wins.
 	Quorum uint64
+	// Present is the weight of those who are present or represented, for a majority [OfPresent].
+	Present uint64
 	// TiesByLot breaks a tie that decides a place, from the network's beacon. It is off because a body's own rules
 	// may say otherwise; set it if they allow a lot (journal/counting-rules.md).
 	TiesByLot bool
@@ -175,7 +181,7 @@ func msOf(t time.Time) int64 {
 }
 
 // check refuses a poll that could give votes away, or only fail. The ledger would take it, and keep the charge.
-// It also names the details in the spec, since they are part of the price.
+// It also names the details in the spec, since they are part of the price, and weighs its majorities.
 func (n *Network) check(poll Poll, spec *api.JobSpec) error {
 	for i, q := range poll.Questions {
 		_, err := q.options()
@@ -185,6 +191,9 @@ func (n *Network) check(poll Poll, spec *api.JobSpec) error {
 		if err != nil {
 			return api.Refuse(api.Reason_REASON_MALFORMED, "question %d %v", i+1, err)
 		}
+	}
+	if err := poll.weighBases(spec); err != nil {
+		return api.Refuse(api.Reason_REASON_INVALID_JOB, "%v", err)
 	}
 	if _, err := organising.Describe(spec, poll.details(spec, nil)); err != nil {
 		return err
@@ -204,6 +213,9 @@ func (n *Network) check(poll Poll, spec *api.JobSpec) error {
 }
 
 func checkVoters(voters []Voter, spec *api.JobSpec, votesMayShow bool) error {
+	if _, err := placesOf(voters); err != nil {
+		return err
+	}
 	for _, v := range voters {
 		if _, ok := v.cell(spec); !ok {
 			return errors.New("some voters have a group, and some have none, or not one of each breakdown")

@@ -7,6 +7,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
 // A Detail is what voters can read about one option. The description may have 4,096 bytes.
@@ -24,6 +25,23 @@ type Category struct {
 
 // A Majority is the least part of the votes for and against that carries a Motion. The zero Majority is over half.
 type Majority struct{ Numerator, Denominator uint32 }
+
+// A Base is whom a Motion's [Majority] is a part of. But for the first, their weight is signed into the request, and whoever does not vote for it counts as against.
+type Base int
+
+const (
+	OfVoting Base = iota
+	OfPresent
+	OfRoll
+)
+
+func (p Poll) weighBases(spec *api.JobSpec) error {
+	isUsed, err := organising.WeighBases(spec.Questions, crowdsOf(p.Voters, spec).Size().Weight, p.Present, count.Decimals(spec.WeightDecimals))
+	if err == nil && p.Present > 0 && !isUsed {
+		return errors.New("it says who is Present, but no motion has a majority OfPresent")
+	}
+	return err
+}
 
 // options has a Motion's in the order in which they count.
 func (q Question) options() ([]string, error) {
@@ -55,6 +73,9 @@ func (q Question) message() *api.Question {
 	}
 	if q.Majority != (Majority{}) {
 		m.Majority = &api.Question_Majority{Numerator: q.Majority.Numerator, Denominator: q.Majority.Denominator}
+	}
+	if q.MajorityOf != OfVoting {
+		m.Base = &api.Question_Base{Of: api.Question_Base_Of(q.MajorityOf)}
 	}
 	if q.Meek {
 		m.Rule = api.Question_RULE_MEEK

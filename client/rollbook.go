@@ -74,7 +74,7 @@ func (b *rollBook) note(change *api.ChangeRoll, err error) {
 	defer b.mu.Unlock()
 	_, isUnsettled := errors.AsType[*UnsettledError](err)
 	isSame := func(other *api.ChangeRoll) bool {
-		return other.Follows == change.Follows && slices.EqualFunc(other.Generations, change.Generations, func(a, b *api.Generation) bool { return proto.Equal(a, b) })
+		return other.Follows == change.Follows && other.ProxiesEndMs == change.ProxiesEndMs && slices.EqualFunc(other.Generations, change.Generations, func(a, b *api.Generation) bool { return proto.Equal(a, b) })
 	}
 	switch {
 	case b.roll == nil || change == nil || change.Follows < b.roll.Revision:

@@ -101,25 +101,45 @@ func (r *StandingRoll) PublicNumber(place uint32) uint32 { return numberAt(r.shu
 // Link is as for a [Roll]. It gives the same link each time, until that is replaced.
 // It refuses a member whose replacement or revocation is unsettled, and more weight than this program has listed for them in a poll that may be open.
 func (r *StandingRoll) Link(place uint32, voter Voter) (link, second string, err error) {
-	roll, err := r.book.knownFor(r.PublicNumber(place))
+	pass, err := r.passAt(place, voter)
+	if err == nil && records.IsProxy(pass.Generation) {
+		err = fmt.Errorf("the member at place %d has given a proxy, and so has no link and can hold none", place)
+	}
 	if err != nil {
 		return "", "", err
 	}
+	link, second = organising.Links(r.network.client().NetworkURLs(r.settings), pass)
+	return link, second, nil
+}
+
+func (r *StandingRoll) passAt(place uint32, voter Voter) (none inner.Pass, _ error) {
+	roll, err := r.book.knownFor(r.PublicNumber(place))
+	if err != nil {
+		return none, err
+	}
 	member, err := r.memberAt(roll, place)
 	if err != nil {
-		return "", "", err
+		return none, err
 	}
 	spec := groupedAs(roll, new(api.JobSpec))
 	cell, ok := voter.cell(spec)
 	if !ok {
-		return "", "", fmt.Errorf("%q is none of the groups %q", voter.Group, spec.GroupNames())
+		return none, fmt.Errorf("%q is none of the groups %q", voter.Group, spec.GroupNames())
 	}
 	if err := cmp.Or(r.book.admitted.Load().check(place, voter.weight(spec)), r.book.seating.Load().check(place, cell)); err != nil {
-		return "", "", err
+		return none, err
 	}
 	terms := ballot.Terms{Roll: roll.Id, Serial: member.Serial, Generation: member.Generation, Group: cell, Weight: voter.weight(spec)}
-	link, second = organising.Links(r.network.client().NetworkURLs(r.settings), ballot.DerivePass(r.registrar, r.networkID, terms))
-	return link, second, nil
+	return ballot.DerivePass(r.registrar, r.networkID, terms), nil
+}
+
+// renewed returns the generation that replaces one. A proxy stays a proxy.
+func renewed(last uint32) uint32 {
+	next := records.NextGeneration(last, false)
+	if records.IsProxy(last) {
+		return records.AsProxy(next)
+	}
+	return next
 }
 
 func (r *StandingRoll) memberAt(roll *organising.VoterRoll, place uint32) (*api.Generation, error) {
@@ -136,6 +156,9 @@ func (r *StandingRoll) Enlarge(ctx context.Context, members Members) error {
 	return r.change(ctx, members.Voters, func(roll *organising.VoterRoll) (*api.ChangeRoll, error) {
 		if len(members.Voters) < int(roll.Size) {
 			return nil, nil
+		}
+		if _, err := placesOf(members.Voters); err != nil { // one who has left keeps their number
+			return nil, err
 		}
 		if err := checkVoters(r.present(roll, roll.Revision, members.Voters), groupedAs(roll, new(api.JobSpec)), members.VotesMayShow); err != nil {
 			return nil, err
@@ -202,7 +225,7 @@ func (r *StandingRoll) Replace(ctx context.Context, place uint32) error {
 		if err != nil {
 			return nil, err
 		}
-		member.Generation++
+		member.Generation = renewed(member.Generation)
 		return &api.ChangeRoll{Generations: []*api.Generation{member}}, r.forgetClosed(ctx)
 	})
 }

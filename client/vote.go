@@ -7,13 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	inner "github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
@@ -110,11 +110,16 @@ func (n *Network) checkReceipt(receipt []byte) (*api.Receipt, error) {
 }
 
 func passOf(link string) (inner.Pass, error) {
-	pass, err := inner.ParsePass(link[strings.LastIndex(link, "#")+1:])
+	pass, _, err := readLink(link)
+	return pass, err
+}
+
+func readLink(link string) (inner.Pass, []organising.Proxy, error) {
+	pass, held, err := organising.ReadLink(link)
 	if err != nil {
 		err = fmt.Errorf("this is not a voting link: %w", err)
 	}
-	return pass, err
+	return pass, held, err
 }
 
 func (n *Network) isReplaced(ctx context.Context, proof *api.Receipt) (bool, error) {

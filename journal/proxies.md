@@ -13,7 +13,8 @@ The holder's link carries each proxy after its `#`, so the page needs no lookup,
 
 `--withdraw` and `--end` say what to do. `--open-polls-too` is off because a proxy would otherwise give its holder a vote in a poll that the giver did not mean.
 
-A holder must be a member, since the cap and attendance both need to know who they are. The libraries have no proxies: their caller keeps the list, and can use `replace`.
+A holder must be a member, since the cap and attendance both need to know who they are. A library's caller keeps the list, and so who holds what. A library reads from the log who has given a proxy, and refuses such a member a link of their own.
+`vote` casts given answers for one member only, since a holder may be told to vote two ways. `--for` takes a member number if the link has one, and then no voter number, so that neither is taken for the other.
 
 `TestOneMemberHasOneVoteWhoeverHoldsIt` draws orders of joining, leaving, proxies and votes, and compares a real network with a plain model.
 

@@ -262,3 +262,14 @@ func TestABackendInJavaScript(t *testing.T) {
 	must(t, err)
 	n.organise(t, n.gateway, false, fmt.Sprintf(`await (await import("./testdata/backend.test.mjs")).run(organiser, { genesis: %q, roll: %d, link: %q });`, n.Genesis.Marshal(), m.id, link))
 }
+
+func TestAMeetingWithProxiesInJavaScript(t *testing.T) {
+	inBrowser(t)
+	n := startNetwork(t, "toy", 3, 2)
+	m := n.convene(t, 5)
+	const name = "Zoë O'Neil (& Co) #1"
+	must(t, m.roll.GiveProxy(t.Context(), 1, time.Now().Add(time.Hour)))
+	link, _, err := m.roll.HolderLink(0, library.Voter{}, library.Giver{Place: 1, Name: name})
+	must(t, err)
+	n.organise(t, n.gateway, false, fmt.Sprintf(`await (await import("./testdata/proxies.test.mjs")).run(organiser, { genesis: %q, roll: %d, link: %q, name: %q });`, n.Genesis.Marshal(), m.id, link, name))
+}

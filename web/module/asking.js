@@ -71,7 +71,7 @@ export function requestedQuestion(question) {
   }
   if ([funds, ...costs].some((amount) => typeof amount === "number" && amount > Number.MAX_SAFE_INTEGER)) throw new RangeError("give a cost or funds above 2^53 as a string of digits, since a number rounds it");
   return {
-    ...Object.fromEntries(Object.entries(question).filter(([key]) => !["for", "against", "abstain", "onlyIf"].includes(key))),
+    ...Object.fromEntries(Object.entries(question).filter(([key]) => !["for", "against", "abstain", "onlyIf", "majorityOf"].includes(key))),
     ...(question.onlyIf?.length && { optional: true }),
     ...rangeOf(question, options.length),
     kind: kind === "pick" ? undefined : kind[0].toUpperCase() + kind.slice(1),

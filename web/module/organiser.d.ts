@@ -9,6 +9,23 @@ export function connectOrganiser(options: ConnectOptions & { key: string }): Pro
 export function predictWithheld(plan: Pick<Plan, "voters" | "groups" | "breakdowns" | "groupMinimum" | "cellMin">): Forecast[];
 
 /** At 100 percent it is exact. Below, it has the groups that most of a few random draws lose. */
+/** Finds a member's place in your list. */
+export function placeOf(voters: Terms[], memberNo: string | number): number | undefined;
+
+/** Matches an export of all present members, in any order, to a standing roll's list by their numbers. It changes nothing. */
+export function compareMembers<T extends Terms>(voters: T[], exported: T[]): Comparison<T>;
+
+export interface Comparison<T> {
+  /** The list with the newcomers at its end, and the others as they were. Keep it, and give it to `enlarge`. */
+  voters: T[];
+  /** These places need a link. */
+  joined: number[];
+  /** These are for `revoke`, and include those who had left already. */
+  absent: number[];
+  /** By place, those who now have another weight or group: see `replace` and `move`. */
+  changed: Map<number, T>;
+}
+
 export interface Forecast {
   percent: number;
   withheld: { breakdown?: string; group: string; voters: number }[];
@@ -87,7 +104,7 @@ export interface StandingRoll {
   readonly id: number;
   readonly size: number;
   /** Makes a member's link, offline. It is the same each time, until it is replaced. Weights are whole numbers. It throws while a change to that link is unsettled, and for more weight than this program has listed for them in a poll that may be open. */
-  issue(place: number, terms?: Terms): { pass: string; link: string; secondLink?: string };
+  issue(place: number, terms?: Terms, givers?: Giver[]): { pass: string; link: string; secondLink?: string };
   /** The voter number that receipts and the log show for a place. */
   numberOf(place: number): number;
   /** Admits those who have been added to the end of the list, to its open polls too. It throws a RangeError if one of those could not count them all, at their weights. */
@@ -96,6 +113,22 @@ export interface StandingRoll {
   replace(place: number, options?: Retrying): Promise<void>;
   /** Withdraws a member's link for good. */
   revoke(place: number, options?: Retrying): Promise<void>;
+
+  /**
+   * Withdraws a member's link. `issue` then adds their vote to a holder's link, among its givers, for every poll of the roll, open ones too.
+   * The network ends all the roll's proxies at the time that was given last. Once that has come, the reason is TooLate until endProxies.
+   * You keep who holds what. Call it again for a new holder, or if the holder's link is lost or revoked: that withdraws the earlier proxy.
+   */
+  giveProxy(place: number, untilMs: number, options?: Retrying): Promise<void>;
+  /** For a meeting that runs late, or is cut short. */
+  moveProxiesEnd(untilMs: number, options?: Retrying): Promise<void>;
+  /** Lets `issue` give the giver a new link. A vote that was cast stands. It does nothing if they have given no proxy. */
+  withdrawProxy(place: number, options?: Retrying): Promise<void>;
+  /** Withdraws them all. Call it after the meeting, since until then the givers cannot vote. */
+  endProxies(options?: Retrying): Promise<void>;
+  /** Who has given a proxy, and when those end or ended. */
+  givers(): { places: number[]; untilMs?: number };
+
   quote(plan: Omit<RollPlan, "fee">, options?: Retrying): ReturnType<Organiser["quote"]>;
   createPoll(plan: RollPlan, options?: Retrying): Promise<{ id: number }>;
   /** For Organiser.submitPoll, which refuses it as Stale if the roll has changed since. */
@@ -188,6 +221,8 @@ export interface Plan {
   questions: Asked[];
   /** With less weight, the counts are published and nobody wins. It is a number, or a share of the roll such as "50%" or "2/3". A share of a weighted roll needs voters. */
   quorum?: number | string;
+  /** The weight of those who are present or represented, for a motion whose majorityOf is "present". */
+  present?: number;
   /** Breaks a tie that decides a place, from the beacon of the poll's draw. Otherwise it is reported as tied. */
   tieBreak?: "lot";
   shuffle?: boolean;
@@ -252,6 +287,8 @@ export interface Asked extends Partial<Omit<Question, "options" | "categories">>
   for?: string | Option;
   against?: string | Option;
   abstain?: string | Option;
+  /** Whom a motion's majority is a part of. But for the default, "voting", whoever does not vote for it counts as against. */
+  majorityOf?: "voting" | "present" | "roll";
   /** The voting page asks it only of those who picked one of these options in each of these earlier picks or motions, which count from 1. That makes it optional. */
   onlyIf?: { question: number; options: string[] }[];
   /** Limits a pick within each category that is named. */
@@ -273,6 +310,14 @@ export interface Terms {
   weight?: number;
   /** With breakdowns, a list: the voter's group in each, in their order. */
   group?: string | string[];
+  /** Your own number for them, which is not sent. All have one, or none. No two may differ only in case, or in zeros at the start. */
+  memberNo?: string | number;
+}
+
+/** A member whose proxy somebody holds. The name is shown to the holder, and is sent to no server. */
+export interface Giver extends Terms {
+  place: number;
+  name?: string;
 }
 
 export interface Issuer {

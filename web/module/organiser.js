@@ -17,6 +17,7 @@ import { committeesFrom, defaultDecryptWindowMs, provesNoLarger } from "./organi
 import { detailsFor } from "./organising/details.js";
 import { findElection, LaunchedElection } from "./organising/election.js";
 import { issuerOf } from "./organising/issuer.js";
+import { compareMembers, placeOf, placesOf } from "./organising/members.js";
 import { endOf, openPollsOf, pollsOf, statusOf, watch } from "./organising/progress.js";
 import { RollBook } from "./organising/rollbook.js";
 import { createInLine, quoteInLine } from "./organising/line.js";
@@ -29,6 +30,8 @@ import { Writer } from "./organising/writer.js";
 import { checked, Refusal } from "./refusal.js";
 import { readResult } from "./result.js";
 import { weighingOf } from "./weighing.js";
+
+export { compareMembers, placeOf };
 
 export { predictWithheld } from "./organising/forecast.js";
 
@@ -99,7 +102,9 @@ class Organiser {
   async #priceFrom(call, plan, committee, settings) {
     const spec = this.#specOf({ ...plan, committee }, settings);
     const most = leastFeeOf(settings, spec, Date.now() - writeLifetimeMs);
-    spec.questions = spec.questions.map(({ kind, rule, ...question }) => ({ ...question, kind: kind && `KIND_${kind.toUpperCase()}`, rule: rule && `RULE_${rule.toUpperCase()}` }));
+    spec.questions = spec.questions.map(({ kind, rule, base, ...question }) => ({
+      ...question, kind: kind && `KIND_${kind.toUpperCase()}`, rule: rule && `RULE_${rule.toUpperCase()}`, base: base && { ...base, of: `OF_${base.of.toUpperCase()}` },
+    }));
     const { leastFee = 0, charge = 0 } = await call("GetQuote", { spec });
     if (!(Number(leastFee) <= most)) throw new Refusal("FalseAnswer", `it asks a fee of ${leastFee}, and the network's settings make it ${most}`);
     if (![leastFee, charge].every((amount) => /^\d{1,20}$/.test(amount))) throw new Refusal("FalseAnswer", "its fee or its charge is no amount");
@@ -247,6 +252,7 @@ class Organiser {
   }
 
   async createRoll({ voters, votesMayShow, ...grouping }, options) {
+    placesOf(voters);
     if (votesMayShow !== true) checkCrowds(voters);
     const [nonce, { breakdowns }] = [newNonce(this.#secret), asVersion3(grouping)];
     for (const { group } of voters) cellOf(breakdowns.map(({ groups }) => groups), group); // since a roll's groups are fixed for good
@@ -268,18 +274,19 @@ class Organiser {
     return new StandingRoll({ book, registrar, writer: this.#writer, networkId: evidence.id, sites: () => urlsOf(this.#latest.settings), openPolls, ...requesting });
   }
 
-  #specOf({ votesMayShow, tieBreak, spare, language, translations, logo, partOf, locked, ...written }, settings) {
+  #specOf({ votesMayShow, tieBreak, spare, language, translations, logo, partOf, locked, present, ...written }, settings) {
     if (tieBreak !== undefined && tieBreak !== "lot") throw new TypeError('tieBreak can only be "lot"');
     if (written.lockKey) throw new TypeError("give locked: true, and the module makes the lock's key");
     if (locked) written.lockKey = toBase64(blankLock(lockNetworkOf(this.#network.evidence)));
     const plan = withDefaults(written, settings, spare);
-    const { voters, ...spec } = { ...plan, ...weighingOf(plan), tiesByLot: tieBreak === "lot", votesMayShow: votesMayShow === true };
+    const { voters, bases, ...spec } = { ...plan, ...weighingOf({ ...plan, present }), tiesByLot: tieBreak === "lot", votesMayShow: votesMayShow === true };
+    placesOf(voters ?? []);
     if (votesMayShow !== true) checkWeights(spec, voters);
     // The ledger would take such a poll, and keep the charge.
     const expected = written.maxVoters ?? spec.rollSize;
     if (Number(spec.minBallots) > Number(expected)) throw new RangeError(`the poll could only fail: it needs ${spec.minBallots} ballots (minBallots), and expects at most ${expected} voters`);
     const ofRoll = spec.roll ? { rollSize: 0 } : { registrar: this.#key };
-    const request = { ...asVersion3(spec), questions: plan.questions.map(requestedQuestion), ...ofRoll };
+    const request = { ...asVersion3(spec), questions: plan.questions.map((question, i) => ({ ...requestedQuestion(question), base: bases[i] })), ...ofRoll };
     return { ...request, ...detailsFor({ ...plan, language, translations, logo, partOf }, request)?.fields };
   }
 

@@ -6,6 +6,9 @@ export function connect(options: ConnectOptions): Promise<Network>;
 /** Says whom a pass claims to be for, unchecked. A pass is what follows "#" in a voting link, up to any "&". */
 export function readPass(pass: string): Voter;
 
+/** Gives the proxies that a voting link holds, each with its giver's name. Cast each pass as any other. */
+export function proxiesIn(link: string): { pass: string; name: string }[];
+
 /** Draws the secret with which a voter may change their vote. Only they must have it: the organiser knows their pass. */
 export function newChangeCode(): string;
 
@@ -161,7 +164,7 @@ export interface Network {
    * is proved to be revoked is refused as Revoked. Give its generation too, or one that was replaced is not noticed.
    */
   findReceipt(poll: number, serial: number, options?: Retrying & { firstWord?: boolean; generation?: number }): Promise<Receipt | null>;
-  /** Whether the log proves that a pass of edition 3 has been replaced, or its holder removed from the roll. A gateway could hide that. */
+  /** Whether the log proves that a pass of edition 3 has been replaced, or its holder removed from the roll, or that it is a proxy which has ended. A gateway could hide that. */
   isWithdrawn(pass: string, options?: Retrying): Promise<boolean>;
   /** Fetches a receipt's sealed ballot from the poll's boxes, so that any device with the pass and the code can replace it. */
   ballotOf(receipt: Receipt, options?: Retrying): Promise<string>;

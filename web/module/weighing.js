@@ -18,7 +18,27 @@ function quorumOf({ quorum = 0, weightDecimals = 0 }, rollWeight) {
   return Number((BigInt(rollWeight) * BigInt(numerator) + BigInt(denominator - 1)) / BigInt(denominator));
 }
 
-/** Returns those fields of a JobSpec that are in units of weight. @param {Plan} plan */
+/**
+ * Gives, by question, what its majority is measured against. A question that was copied from another poll has that poll's `base`, which is weighed anew.
+ * @param {Plan} plan
+ * @param {number | false} rollWeight
+ */
+function basesOf({ questions, present, weightDecimals = 0 }, rollWeight) {
+  const bases = questions.map(({ kind, base, majorityOf = base?.of ?? "voting" }) => {
+    if (majorityOf === "voting") return undefined;
+    if (kind !== "motion" || !["present", "roll"].includes(majorityOf)) throw new TypeError('only the kind "motion" has a majorityOf, which is "voting", "present" or "roll"');
+    if (majorityOf === "roll" && !rollWeight) throw new RangeError("a majority of a weighted roll needs the whole roll, as voters");
+    if (majorityOf === "roll") return { of: "Roll", weight: rollWeight };
+    const weight = unitsOf(present ?? 0, weightDecimals);
+    if (!(weight > 0)) throw new RangeError("a majority of those present needs their number, or their weight, in present");
+    if (rollWeight && weight > rollWeight) throw new RangeError(`those present are given as ${present}, and the whole roll has only ${rollWeight / 10 ** weightDecimals}`);
+    return { of: "Present", weight };
+  });
+  if (present !== undefined && !bases.some((base) => base?.of === "Present")) throw new RangeError('it says who is present, but no motion has a majorityOf "present"');
+  return bases;
+}
+
+/** Returns those fields of a JobSpec that are in units of weight, and its questions' bases. @param {Plan} plan */
 export function weighingOf(plan) {
   const { voters, rollSize, maxVoters, weightDecimals = 0 } = plan;
   const one = 10 ** weightDecimals;
@@ -31,10 +51,12 @@ export function weighingOf(plan) {
   const hasWeights = weightDecimals > 0 || maxWeight > maxVoters || voters?.some(({ weight = 1 }) => weight !== 1);
   const isRanked = plan.questions.some(({ kind }) => kind === "stv");
   if (isRanked && (hasWeights || plan.groups?.length || (plan.usedBreakdowns ?? plan.breakdowns)?.length)) throw new RangeError("a poll with a transferable vote counts every ballot once, and has no groups: turn them off");
+  const rollWeight = weights ? sum(weights) : !hasWeights && rollSize;
   return {
     maxWeight,
     minWeight: unitsOf(plan.minWeight ?? 0, weightDecimals),
-    quorum: quorumOf(plan, weights ? sum(weights) : !hasWeights && rollSize),
+    quorum: quorumOf(plan, rollWeight),
+    bases: basesOf(plan, rollWeight),
     ...(isRanked && { unweighted: true }),
   };
 }

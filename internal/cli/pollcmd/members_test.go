@@ -99,12 +99,37 @@ func TestAUnionsOwnExportFromImportToProxies(t *testing.T) {
 		t.Errorf("the proxy is %v", proxy)
 	}
 	s.Refused(command.ExitRefused, "Revoked", "vote --poll 2 "+first["003"]["link"]+" Ada")
-	s.Run("vote --poll 2 " + proxy["link"] + " Bram")
+	s.Refused(command.ExitUsage, "Marie Roy (003)", "vote --poll 2 --for 004 "+proxy["holders_link"]+" Bram")
+	s.Run("vote --poll 2 --for 003 " + proxy["holders_link"] + " Bram")
+	s.Refused(command.ExitRefused, "AlreadyVoted", "vote --save-in other --poll 2 "+proxy["link"]+" Ada")
 	s.Run("vote --poll 2 " + proxy["holders_link"] + " Ada")
 	s.Says("roll proxy 1 --end --credentials back.csv", "No proxy is held")
 	s.Refused(command.ExitRefused, "AlreadyVoted", "vote --poll 2 "+byMember(s, "back.csv")["003"]["link"]+" Ada")
 	s.Run("poll close 2")
 	s.Says("results 2 --wait --json", `"option":"Ada","total":2}`, `"option":"Bram","total":1}`)
+}
+
+func TestAHolderVotesInAGiversOwnContests(t *testing.T) {
+	s := clitest.New(t)
+	s.Write("members.csv", "name,region\nAnn,North\nBo,South\nCy,North\nDi,South\n")
+	s.Write("election.yaml", `title: Elections
+roll: members.csv
+min-ballots: 1
+earliest-close: 0s
+contests:
+  - {title: Northern seat, for: {region: North}, options: [Ada, Bram]}
+  - {title: Southern seat, for: {region: South}, options: [Chen, Dara]}
+`)
+	s.Run("election create election.yaml --credentials links.csv")
+	s.Run("roll proxy 1 Di Ann --open-polls-too --credentials proxy.csv")
+	cells := strings.Split(strings.TrimSpace(s.Read("proxy.csv")), ",")
+	link := cells[len(cells)-1]
+	s.Refused(command.ExitUsage, "Dara", "vote "+link)
+	s.Run("vote " + link + " Bram")
+	s.Says("vote "+link+" --for di Dara", "Southern seat")
+	s.Says("vote "+link, "Northern seat", "Southern seat")
+	s.Run("election close 2")
+	s.Says("results 3 --wait --json", `"option":"Dara","total":1}`)
 }
 
 func TestAProxyEndsWithItsMeetingWithCommandsAlone(t *testing.T) {

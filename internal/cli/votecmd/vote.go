@@ -28,6 +28,7 @@ type booth struct {
 
 	client *voting.Client
 	pass   client.Pass
+	held   []organising.Proxy
 	args   []string // the answers
 	// terminal is nil unless somebody is there to be asked for them. isAsked says that they have seen the questions.
 	terminal *bufio.Reader
@@ -68,7 +69,7 @@ type booth struct {
 
 func VoteCommand() *cobra.Command {
 	var b booth
-	var code string
+	var code, giver string
 	cmd := &cobra.Command{
 		Use:   "vote PASS [ANSWER...]",
 		Short: "Encrypt a ballot, cast it, and keep its receipt",
@@ -98,12 +99,16 @@ A standing roll's link serves all its polls. If several are open, name one with 
 In an election, give the answers of all your contests in the ballot's order, and they
 are cast or changed together. With --poll, you vote or change in that contest alone.
 
+A link that holds proxies casts your own vote, or with --for a giver's. With no
+answers, it goes through them all in turn.
+
 If the poll lets votes be changed, the first vote prints a change code. Keep it secret.
 With --change and the same link, on any machine, new answers replace the last.`,
 		Example: `  quorumglass vote -
   quorumglass vote qg3… Soup
   quorumglass vote 'https://vote.example.org/vote#qg3…' 1,3 5,0,3
   quorumglass vote qg3… --poll 12 against
+  quorumglass vote 'https://vote.example.org/vote#qg3…&proxy=qg3…~Ann' --for Ann abstain
   quorumglass vote qg3… --change ABCDE-FGHIJ-KLMNO-PQRST Salad`,
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
@@ -111,6 +116,7 @@ With --change and the same link, on any machine, new answers replace the last.`,
 	cmd.Flags().StringVar(&b.dir, "save-in", ".", "the `folder` for the ballot and its receipt")
 	cmd.Flags().Uint64Var(&b.id, "poll", 0, "the poll's `number`, if the link is for a standing roll")
 	cmd.Flags().Uint64Var(&b.electionID, "election", 0, "the `number` of any poll of the election, if the roll has other polls open too")
+	cmd.Flags().StringVar(&giver, "for", "", "cast the proxy of this `member`, by name or number, in place of your own vote")
 	cmd.Flags().StringVar(&code, "change", "", "replace your vote, with the `code` that the first one gave")
 	// Lets another device check what was encrypted; the gain was not measured. Off, because nothing is cast. Turn
 	// it on to look for a fault: being told in advance, it catches no cheat (journal/cryptography-review.md).
@@ -125,6 +131,11 @@ With --change and the same link, on any machine, new answers replace the last.`,
 		}
 		if err := b.readPass(args[0]); err != nil {
 			return err
+		}
+		if cmd.Flags().Changed("for") {
+			if err := b.actFor(giver); err != nil {
+				return err
+			}
 		}
 		if cmd.Flags().Changed("change") {
 			if b.code, err = ballot.ParseChangeCode(code); err != nil {
@@ -143,7 +154,7 @@ With --change and the same link, on any machine, new answers replace the last.`,
 		if b.challenge {
 			return b.saveChallenge(ctx)
 		}
-		return b.cast(ctx)
+		return b.castHeld(ctx)
 	})
 }
 
@@ -157,13 +168,16 @@ func (b *booth) readPass(text string) (err error) {
 	}
 	text = strings.TrimSpace(text)
 	if gateway, credential, isLink := strings.Cut(text, organising.VotePath); isLink {
-		gateway = gateway[strings.LastIndex(gateway, ",")+1:]          // of a whole line of the credentials file
-		text = credential[:strings.IndexAny(credential+",", ",.?&)>")] // a sentence or a mail program may add to a link
+		gateway = gateway[strings.LastIndex(gateway, ",")+1:]             // of a whole line of the credentials file
+		text = credential[:strings.IndexAny(credential+",", ",.?&)>")]    // a sentence or a mail program may add to a link
+		if rest := credential[len(text):]; strings.HasPrefix(rest, "&") { // a giver's name may have a full stop
+			text += rest[:strings.IndexAny(rest+",", ",?)> ")]
+		}
 		if len(b.Gateways) == 0 {
 			b.Gateways = append(b.networkGateways(), gateway)
 		}
 	}
-	if b.pass, err = client.ParsePass(text); err != nil {
+	if b.pass, b.held, err = organising.ReadLink(text); err != nil {
 		return command.WithHint(command.UsageError{Err: err}, "copy the whole pass or link, and put quotes around a link")
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/count"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
@@ -15,7 +16,7 @@ import (
 var bases = []string{"voting", "present", "roll"}
 
 // ErrNobodyPresent is for a majority of those present, when nothing says what they weigh.
-var ErrNobodyPresent = errors.New("a majority of those present needs their number, or their weight, in present")
+var ErrNobodyPresent = organising.ErrNobodyPresent
 
 // addBase leaves the weight to [Poll.weighBases].
 func (p Question) addBase(q *api.Question) error {
@@ -42,32 +43,18 @@ func baseName(q *api.Question) string {
 
 // weighBases signs into the request what each majority is measured against.
 func (p *Poll) weighBases(questions []*api.Question, whole uint64, decimals count.Decimals) error {
-	present, isUsed := p.checkedIn, false
+	present := p.checkedIn
 	if p.Present != "" {
 		var err error
 		if present, err = roll.ParseWeight(p.Present, decimals); err != nil {
 			return fmt.Errorf("those present are given as %q, which is not plainly a number with no more decimals than the weights", p.Present)
 		}
 	}
-	for _, q := range questions {
-		switch of := q.GetBase().GetOf(); {
-		case of == api.Question_Base_OF_ROLL && whole == 0:
-			return errors.New("a poll that begins with no voters can have no majority of its roll")
-		case of == api.Question_Base_OF_ROLL:
-			q.Base.Weight = whole
-		case of != api.Question_Base_OF_PRESENT:
-		case present == 0:
-			return ErrNobodyPresent
-		case whole > 0 && present > whole:
-			return fmt.Errorf("those present are given as %s, and the whole roll has only %s", count.Format(present, decimals), count.Format(whole, decimals))
-		default:
-			q.Base.Weight, isUsed = present, true
-		}
-	}
-	if p.Present != "" && !isUsed {
+	isUsed, err := organising.WeighBases(questions, whole, present, decimals)
+	if err == nil && p.Present != "" && !isUsed {
 		return errors.New("it says who is present, but no motion has a majority-of: present")
 	}
-	return nil
+	return err
 }
 
 // baseTerm is "To carry" for a motion that has a base.

@@ -23,10 +23,16 @@ import { checked, Refusal } from "../refusal.js";
  */
 
 /** A generation's low 16 bits say what kind it is. */
-export const [generationSpan, proxyBits] = [2 ** 16, 2 ** 16 - 2];
+const [generationSpan, proxyBits] = [2 ** 16, 2 ** 16 - 2];
 
 /** Whether a pass of this generation ends with its roll's proxies. */
 export const isProxy = (generation = 0) => generation % generationSpan === proxyBits;
+
+/** The generation of a voter number's next pass. By default a proxy stays one. @type {(last: number, asProxy?: boolean) => number} */
+export function nextGeneration(last, asProxy = isProxy(last)) {
+  const next = last % generationSpan < proxyBits - 1 ? last + 1 : last - (last % generationSpan) + generationSpan;
+  return asProxy ? next - (next % generationSpan) + proxyBits : next;
+}
 
 /** @type {(id: number, event: Record<string, any>) => Roll} */
 function rollMadeBy(id, { job, requested, rollMade, signed }) {

@@ -4,18 +4,21 @@ import { fromHex } from "../bytes.js";
 import { formats } from "../crypto/ballot.js";
 import { issuePass } from "../crypto/pass.js";
 import { shuffledNumbers } from "../crypto/registrar.js";
+import { isProxy, nextGeneration } from "../net/rolls.js";
+import { withProxy } from "../proxies.js";
 import { Refusal } from "../refusal.js";
 import { Admitted } from "./admitted.js";
 import { defaultLatestClose } from "./closing.js";
 import { admittedBy, cellIn, contestPlans, inContest, newElectionNonce, openJournal, payForContests } from "./contests.js";
 import { each, guardOfMove, openingOf } from "./election.js";
 import { createInLine } from "./line.js";
+import { placesOf } from "./members.js";
 import { withdrawn } from "./rollbook.js";
 import { fits, minBallotsOf, standingSpareOf } from "./room.js";
 import { checkCrowds, linksOf, sizeOf } from "./voters.js";
 
 /** @import { Retrying } from "../quorumglass.js" */
-/** @import { ElectionPlan, ElectionQuote, Launching, Members, Organiser, RollPlan, Terms } from "../organiser.js" */
+/** @import { ElectionPlan, ElectionQuote, Giver, Launching, Members, Organiser, RollPlan, Terms } from "../organiser.js" */
 /** @import { Roll } from "../net/rolls.js" */
 /** @import { OpenPoll } from "./progress.js" */
 /**
@@ -31,6 +34,9 @@ import { checkCrowds, linksOf, sizeOf } from "./voters.js";
  * @property {(options?: Retrying) => Promise<number>} balance
  * @property {Organiser["submitPoll"]} submit
  */
+
+/** The most generations that one write can raise. */
+const mostRaised = 1000;
 
 export class StandingRoll {
   #desk;
@@ -58,8 +64,24 @@ export class StandingRoll {
     return this.#order[place] ?? place;
   }
 
-  /** @type {(place: number, terms?: Terms) => {pass: string, link: string, secondLink?: string}} */
-  issue(place, { weight = 1, group } = {}) {
+  /** @type {(place: number, terms?: Terms, givers?: Giver[]) => {pass: string, link: string, secondLink?: string}} */
+  issue(place, terms, givers = []) {
+    if (this.#hasGiven(place)) throw new RangeError(`the member at place ${place} has given a proxy, and so has no link and can hold none`);
+    const pass = this.#passAt(place, terms);
+    const proxies = givers.map((giver) => {
+      if (!this.#hasGiven(giver.place)) throw new RangeError(`the member at place ${giver.place} has given no proxy`);
+      return { pass: this.#passAt(giver.place, giver), name: giver.name };
+    });
+    return { pass, ...linksOf(this.#desk.sites(), { poll: this.id, serial: this.numberOf(place) }, proxies.reduce(withProxy, pass)) };
+  }
+
+  /** @param {number} place */
+  #hasGiven(place) {
+    return isProxy(this.#roll.generations.get(this.numberOf(place)));
+  }
+
+  /** @type {(place: number, terms?: Terms) => string} */
+  #passAt(place, { weight = 1, group } = {}) {
     if (!(Number.isSafeInteger(weight) && weight > 0)) throw new RangeError("a weight on a standing roll is a whole number above zero");
     const serial = this.numberOf(place);
     if (this.#desk.book.isInDoubt(serial)) throw new RangeError("this member's link may have been withdrawn: settle that change first");
@@ -69,13 +91,13 @@ export class StandingRoll {
     if (Date.now() < untilMs && (cells[place] ?? terms.group) !== terms.group) {
       throw new RangeError(`an election that may be open has place ${place} in another group, and a link for each could vote in both: use move`);
     }
-    const pass = issuePass(formats[3], this.#desk.registrar, fromHex(this.#desk.networkId), terms);
-    return { pass, ...linksOf(this.#desk.sites(), terms, pass) };
+    return issuePass(formats[3], this.#desk.registrar, fromHex(this.#desk.networkId), terms);
   }
 
   /** @type {(members: Members, options?: Retrying) => Promise<void>} */
   async enlarge({ voters, votesMayShow }, options) {
     const { book, openPolls } = this.#desk;
+    placesOf(voters);
     await this.#change(voters, async (roll) => {
       if (votesMayShow !== true) checkCrowds(this.#present(roll, voters));
       if (voters.length < roll.size) return false;
@@ -104,8 +126,47 @@ export class StandingRoll {
     const serial = this.numberOf(place);
     await this.#change(undefined, async (roll) => {
       await this.#forgetClosed(options);
-      return { generations: [{ serial, generation: generationOf(roll, serial) + 1 }] };
+      return { generations: [{ serial, generation: nextGeneration(generationOf(roll, serial)) }] };
     }, options);
+  }
+
+  /** @type {(place: number, untilMs: number, options?: Retrying) => Promise<void>} */
+  async giveProxy(place, untilMs, options) {
+    const [serial, proxiesEndMs] = [this.numberOf(place), checkedEnd(untilMs)];
+    await this.#change(undefined, (roll) => ({ generations: [{ serial, generation: nextGeneration(generationOf(roll, serial), true) }], proxiesEndMs }), options);
+  }
+
+  /** @type {(untilMs: number, options?: Retrying) => Promise<void>} */
+  async moveProxiesEnd(untilMs, options) {
+    const proxiesEndMs = checkedEnd(untilMs);
+    await this.#change(undefined, () => ({ proxiesEndMs }), options);
+  }
+
+  /** @type {(place: number, options?: Retrying) => Promise<void>} */
+  async withdrawProxy(place, options) {
+    const meant = this.numberOf(place);
+    await this.#withdrawProxies((serial) => serial === meant, options);
+  }
+
+  /** @param {Retrying} [options] */
+  endProxies(options) {
+    return this.#withdrawProxies(() => true, options);
+  }
+
+  /** @type {(isMeant: (serial: number) => boolean, options?: Retrying) => Promise<void>} */
+  async #withdrawProxies(isMeant, options) {
+    for (let areMore = true; areMore;) {
+      await this.#change(undefined, ({ generations }) => {
+        const held = [...generations].filter(([serial, generation]) => isProxy(generation) && isMeant(serial)).sort(([a], [b]) => a - b);
+        areMore = held.length > mostRaised;
+        return held.length > 0 && { generations: held.slice(0, mostRaised).map(([serial, last]) => ({ serial, generation: nextGeneration(last, false) })) };
+      }, options);
+    }
+  }
+
+  givers() {
+    const places = [...Array(this.size).keys()].filter((place) => this.#hasGiven(place));
+    return { places, untilMs: places.length > 0 ? this.#roll.proxiesEndMs : undefined };
   }
 
   /** Drops what was admitted once no poll is open. @type {(options?: Retrying) => Promise<void>} */
@@ -140,7 +201,7 @@ export class StandingRoll {
       if (votesMayShow !== true) checkCrowds(present);
       const open = await openPolls(options);
       for (const poll of open) this.#checkRoom(roll, list, poll);
-      return { generations: [{ serial, generation: generationOf(roll, serial) + 1 }], unlessVotedIn: await guardOfMove(writer, open, from, to, options) };
+      return { generations: [{ serial, generation: nextGeneration(generationOf(roll, serial)) }], unlessVotedIn: await guardOfMove(writer, open, from, to, options) };
     }, options, () => book.seating && (book.seating.cells[place] = to));
   }
 
@@ -276,6 +337,12 @@ function planFor(roll, plan) {
 function generationOf({ generations }, serial) {
   if (generations.get(serial) === withdrawn) throw new RangeError("this member has been revoked for good");
   return generations.get(serial) ?? 0;
+}
+
+/** @param {number} untilMs */
+function checkedEnd(untilMs) {
+  if (!(Number.isSafeInteger(untilMs) && untilMs > Date.now())) throw new RangeError("proxies need an end that has not passed, in milliseconds");
+  return untilMs;
 }
 
 /** @param {Terms[]} voters */

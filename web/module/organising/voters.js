@@ -25,7 +25,7 @@ export function cellOf(lists, group) {
 }
 
 /** @param {Terms} voter */
-const crowdOf = ({ weight = 1, group = "" }) => JSON.stringify([weight, group].flat());
+export const crowdOf = ({ weight = 1, group = "" }) => JSON.stringify([weight, group].flat());
 
 /** Counts the voters whose ballots look alike in public. @param {Terms[]} voters */
 export function crowdsOf(voters) {

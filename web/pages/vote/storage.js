@@ -3,6 +3,7 @@
 // receipt reveal nothing of the vote, so they stay on the device, shared by its tabs.
 // So does a change code, which is of no use without the pass. Openings are never stored.
 
+import { proxiesIn } from "../../module/quorumglass.js";
 import { votePath } from "./site.js";
 
 const passKey = "quorumglass/pass";
@@ -46,11 +47,6 @@ function fragmentOfAddress() {
   let fragment = /^\/vote\/?%(?:25)*23(.*)/.exec(location.pathname)?.[1] ?? location.hash.slice(1);
   while (/^[\w-]+%(?:25)*26/.test(fragment)) fragment = attempt(() => decodeURIComponent(fragment)) ?? fragment.split("%")[0];
   return fragment;
-}
-
-/** Each is a pass, a tilde, and its giver's name. */
-function proxiesIn(fragment) {
-  return new URLSearchParams(fragment).getAll("proxy").map((proxy) => ({ pass: proxy.replace(/^(qg[\w-]+).*/s, "$1"), name: /~(.*)/s.exec(proxy)?.[1] ?? "" }));
 }
 
 /** Returns the tab's pass, its proxies and the voter in the address, and moves a pass out of the address bar. With a link that has just been opened, it gives {name} too. */

@@ -34,13 +34,40 @@ func escapedName(name string) string {
 // ProxyMark comes before each proxy in a link.
 const ProxyMark = "&proxy="
 
-// WithProxy adds a giver's pass and name to the link of its holder, whose page then casts them all. A program reads only the first pass.
+// WithProxy adds a giver's pass and name to the link of its holder, whose page then casts them all. [ReadLink] undoes it.
 func WithProxy(link string, pass client.Pass, giver string) string {
 	if link == "" {
 		return ""
 	}
 	const mostBytes = 100 // so that a few fit one QR code, in any script
 	return link + ProxyMark + pass.Text() + "~" + escapedName(strings.ToValidUTF8(giver[:min(len(giver), mostBytes)], ""))
+}
+
+// A Proxy is one that a link holds.
+type Proxy struct {
+	Pass client.Pass
+	// Giver is a name, and may be empty.
+	Giver string
+}
+
+// ReadLink returns the pass of a link, and the proxies that it holds. It takes a bare pass too.
+func ReadLink(link string) (own client.Pass, held []Proxy, err error) {
+	parts := strings.Split(link[strings.LastIndex(link, "#")+1:], ProxyMark)
+	text, _, _ := strings.Cut(parts[0], "&")
+	if own, err = client.ParsePass(text); err != nil {
+		return own, nil, err
+	}
+	for i, part := range parts[1:] {
+		part, _, _ = strings.Cut(part, "&")
+		text, name, _ := strings.Cut(part, "~")
+		pass, err := client.ParsePass(text)
+		if err != nil { // a link that was cut short must not lose a vote in silence
+			return own, nil, fmt.Errorf("its proxy %d: %w", i+1, err)
+		}
+		name, _ = url.QueryUnescape(name) // without one, a giver is known by their number
+		held = append(held, Proxy{pass, name})
+	}
+	return own, held, nil
 }
 
 // Links returns a pass's link, and a second for when that one's gateway is
