@@ -90,15 +90,21 @@ func (p *Policy) hear(until time.Time) {
 }
 
 // Unconnected notes that a request has had no connection for [Policy.ConnectWait]. It stays open.
-// Only the first gateway is left for that: a second one that was slow to connect would be a crowd's reason to try a third.
 func (p *Policy) Unconnected(name Request, now time.Time) {
-	if g, r := p.find(name); r.unread() && name.Gateway == p.tried[0] && !g.answers {
+	if g, r := p.find(name); r.unread() && p.mayBeOff(name.Gateway) {
 		g.silentAt = now
 	}
 }
 
-// ConnectWait is how long a gateway whose machine is on takes to accept a connection, at most.
-func (p *Policy) ConnectWait() time.Duration { return repeatAfter/4 + p.delay }
+// ConnectWait is how long a gateway whose machine is on takes to accept a connection, at most, and whether that matters to a request.
+func (p *Policy) ConnectWait(name Request) (wait time.Duration, matters bool) {
+	return repeatAfter/4 + p.delay, p.mayBeOff(name.Gateway)
+}
+
+// mayBeOff is true only of the first gateway: a second one that was slow to connect would be a crowd's reason to try a third.
+func (p *Policy) mayBeOff(gateway int) bool {
+	return gateway == p.tried[0] && !p.gateways[gateway].answers
+}
 
 // Broke notes that a request has ended with no word from the gateway itself.
 func (p *Policy) Broke(name Request, now time.Time) {

@@ -26,12 +26,15 @@ func (c *Client) Cast(ctx context.Context, data []byte) (*api.Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	receipt, err := c.castBoxed(ctx, data, to)
+	stub, err := ballot.StubOf(data)
+	if err != nil {
+		return nil, records.Refusal(err)
+	}
+	receipt, err := c.deliver(ctx, data, stub, to)
 	if err != nil {
 		return nil, err
 	}
-	digest := ballot.Digest(data)
-	if !bytes.Equal(receipt.GetBallotDigest(), digest[:]) {
+	if digest := stub.Digest(); !bytes.Equal(receipt.GetBallotDigest(), digest[:]) {
 		return nil, api.Refuse(api.Reason_REASON_ALREADY_VOTED,
 			"another ballot with voter number %d was counted in poll %d", header.Credential.Serial, header.Poll)
 	}

@@ -16,22 +16,17 @@ import (
 	policy "github.com/quorumglass/quorumglass/internal/net/casting"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
-	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+	"github.com/quorumglass/quorumglass/internal/sys/stack"
 )
+
+// reportsPerAnswer are its status, its body and its end. With room for all three, they wake a delivery once.
+const reportsPerAnswer = 3
 
 // errRerouted means that a poll's gateways are no longer those that a delivery began with.
 var errRerouted = errors.New("the poll's gateways have changed")
 
-// castBoxed returns a verified receipt for the ballot's turn, which may be another ballot's.
-func (c *Client) castBoxed(ctx context.Context, data []byte, to client.Route) (*api.Receipt, error) {
-	stub, err := ballot.StubOf(data)
-	if err != nil {
-		return nil, records.Refusal(err)
-	}
-	return c.deliver(ctx, data, stub, to)
-}
-
+// deliver returns a verified receipt for the ballot's turn, which may be another ballot's.
 func (c *Client) deliver(ctx context.Context, data []byte, stub ballot.Stub, to client.Route) (*api.Receipt, error) {
 	trace, _ := ctx.Value(castTraceKey{}).(CastTrace)
 	kept := readTickets(trace.Tickets)
@@ -53,7 +48,7 @@ func (c *Client) deliver(ctx context.Context, data []byte, stub ballot.Stub, to 
 		}(confirmed)
 	}
 	for {
-		d := &delivery{confirmed: confirmed, client: c, data: data, stub: stub, route: to, urls: c.URLsOf(to), trace: trace, tickets: kept, reports: make(chan report)}
+		d := &delivery{confirmed: confirmed, client: c, data: data, stub: stub, route: to, urls: c.URLsOf(to), trace: trace, tickets: kept, reports: make(chan report, reportsPerAnswer)}
 		receipt, err := d.run(ctx)
 		// A notice never gives up, since the voter's look-ups say that it is being given.
 		if !errors.Is(err, errRerouted) && (!stub.IsNotice() || sleep.For(ctx, time.Second) != nil) {
@@ -119,6 +114,8 @@ func (d *delivery) run(ctx context.Context) (*api.Receipt, error) {
 		RoundTrip: link.RoundTrip, Upload: link.Upload, ThinLink: link.IsThin(), Withheld: d.confirmed != nil,
 		Draw: 1 + rand.IntN(policy.Draws-1),
 	})
+	alarm := time.NewTimer(0)
+	defer alarm.Stop()
 	for ctx.Err() == nil {
 		relisted := d.client.Relisted()
 		step := d.policy.Step(time.Now())
@@ -135,6 +132,12 @@ func (d *delivery) run(ctx context.Context) (*api.Receipt, error) {
 		for _, request := range step.Sends {
 			d.send(ctx, request)
 		}
+		wake := alarm.C
+		if len(d.reports) > 0 { // a program's deliveries all wait on one channel, and would queue for its lock
+			relisted, wake = nil, nil
+		} else {
+			alarm.Reset(time.Until(step.Wake))
+		}
 		select {
 		case r := <-d.reports:
 			if r.fate == nil {
@@ -148,7 +151,7 @@ func (d *delivery) run(ctx context.Context) (*api.Receipt, error) {
 			}
 			d.policy.Release()
 		case <-relisted:
-		case <-time.After(time.Until(step.Wake)):
+		case <-wake:
 		case <-ctx.Done():
 		}
 	}
@@ -177,10 +180,16 @@ func (d *delivery) send(ctx context.Context, request policy.Request) {
 	if request.Stub {
 		post.Path, post.Body = rpc.StubPath, d.stub.Bytes()
 	}
-	unconnected := time.AfterFunc(d.policy.ConnectWait(), func() { d.tell(ctx, report{from: request, unconnected: true}) })
+	posting, connected := ctx, func() {}
+	if wait, matters := d.policy.ConnectWait(request); matters {
+		unconnected := time.AfterFunc(wait, func() { d.tell(ctx, report{from: request, unconnected: true}) })
+		connected = func() { unconnected.Stop() }
+		posting = rpc.OnConnected(ctx, connected)
+	}
 	go func() {
-		answer, err := post.To(rpc.OnConnected(ctx, func() { unconnected.Stop() }), d.http, url)
-		unconnected.Stop()
+		stack.Grow()
+		answer, err := post.To(posting, d.http, url)
+		connected()
 		r := report{from: request, room: answer.GetRoom(), pause: time.Duration(answer.GetPauseMs()) * time.Millisecond, outOfTouch: answer.GetOutOfTouch(), err: err}
 		r.fate = d.provedBy(err)
 		if receipt := answer.GetReceipt(); receipt != nil {
