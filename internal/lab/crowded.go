@@ -4,6 +4,9 @@ package lab
 // their ballots leave late, through no fault of the nodes.
 
 import (
+	"context"
+	"runtime"
+
 	"github.com/quorumglass/quorumglass/internal/lab/usage"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
 	"github.com/quorumglass/quorumglass/internal/sys/heappace"
@@ -16,6 +19,8 @@ const (
 	crowdNiceness = 19
 	// heapPerVoter has room for a ballot, its requests, and as much again for the collector.
 	heapPerVoter = 80 << 10
+	// collectBy is a share of the time to a close. A surge takes the last tenth at most.
+	collectBy = 0.87
 	// The memory for ballots that are made ahead is a share of what is free.
 	leastBallotMemory, mostBallotMemory = 256 << 20, 4 << 30
 )
@@ -44,4 +49,18 @@ func (s *session) warmHeap() (release func()) {
 		return func() {}
 	}
 	return heappace.Warm(min(uint64(s.crowd())*heapPerVoter, 2*ballotMemory()))
+}
+
+// collectBeforeSurge empties that heap for the largest surge. A collection in the midst of one
+// makes each voter who allocates wait for it, and on busy cores that takes seconds.
+func (s *session) collectBeforeSurge(ctx context.Context) {
+	voters, closes := 0, 0.0
+	for _, poll := range s.plan.Polls {
+		if poll.Group.Arrival == workload.Surge && poll.Voters > voters {
+			voters, closes = poll.Voters, poll.Closes
+		}
+	}
+	if s.crowd() > 0 && s.log.Sleep(ctx, collectBy*closes) {
+		runtime.GC()
+	}
 }

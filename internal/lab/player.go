@@ -96,6 +96,7 @@ func (p *player) play(ctx context.Context) {
 	stop := make(chan struct{})
 	defer close(stop)
 	go crowd.Run(ctx, stop)
+	go p.collectBeforeSurge(ctx)
 	defer p.children.run(ctx, p.log)()
 
 	if p.leads() {
