@@ -125,7 +125,7 @@ func (g *gateway) serve(q *request) time.Duration {
 		return g.Costs.Refused
 	}
 	before, _ := g.core.Sighting(v.who, awaited.Digest{})
-	seen, err := g.core.Enter(v.who, awaited.Sighting{HereMs: epoch.Add(q.came).UnixMilli(), FirstMs: min(before.FirstMs, q.ticketMs)})
+	seen, err := g.core.Enter(v.who, awaited.Sighting{HereMs: epoch.Add(q.came).UnixMilli(), FirstMs: min(before.FirstMs, q.ticketMs), Dialled: g.Costs.Handshake > 0})
 	if err != nil {
 		q.refuse()
 		return cost

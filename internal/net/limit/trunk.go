@@ -37,6 +37,9 @@ func (c *Conn) noteShared() {
 	}
 }
 
+// IsTrunk reports whether the connection carries many voters.
+func (c *Conn) IsTrunk() bool { return c != nil && c.trunk.Load() != nil }
+
 // Write may return a few milliseconds before the bytes are sent.
 func (c *Conn) Write(data []byte) (int, error) {
 	t := c.trunk.Load()

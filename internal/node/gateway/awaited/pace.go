@@ -24,13 +24,16 @@ type pace struct {
 	counted int
 	since   time.Duration
 	// newcomers has the last slots, and slot is the number of the latest.
-	newcomers [slots]int
+	newcomers [slots]newcomers
 	slot      time.Duration
 }
 
+// newcomers counts some new voters, and those of them who brought a handshake.
+type newcomers struct{ all, dialled int }
+
 func (p *pace) advance(worked time.Duration) {
 	for ; p.slot < worked/slotTime; p.slot++ {
-		p.newcomers[(p.slot+1)%slots] = 0
+		p.newcomers[(p.slot+1)%slots] = newcomers{}
 	}
 	if worked-p.since < time.Second {
 		return
@@ -41,21 +44,29 @@ func (p *pace) advance(worked time.Duration) {
 	p.counted, p.since = 0, worked
 }
 
-// answer notes a new voter, and count one whom the log has taken.
-func (p *pace) answer() { p.newcomers[p.slot%slots]++ }
-func (p *pace) count()  { p.counted++ }
+// answer notes a new voter.
+func (p *pace) answer(dialled bool) {
+	latest := &p.newcomers[p.slot%slots]
+	if latest.all++; dialled {
+		latest.dialled++
+	}
+}
+
+// count notes one whom the log has taken.
+func (p *pace) count() { p.counted++ }
 
 // estimate is for a gateway whose requests wait so long to be read. A surge is given its pauses before
 // anybody has been counted, and all that the gateway then knows of its speed is how fast it answers.
+//
+// Those who come back may take about a third of that, or they would keep it behind, and so without room. Only a gateway that
+// has fallen behind on handshakes is faster than it seems, since they will not need another.
 func (p *pace) estimate(lag time.Duration) float64 {
-	newcomers := 0
+	answers := 0
 	for _, some := range p.newcomers {
-		newcomers += some
+		if answers += some.all; lag >= behindFrom {
+			answers += some.dialled
+		}
 	}
-	part := 1.0 / 3
-	if lag >= behindFrom {
-		part = 2.0 / 3
-	}
-	p.perSecond = max(p.perSecond, leastPace, float64(p.counted), part*float64(newcomers)/(slots*slotTime).Seconds())
+	p.perSecond = max(p.perSecond, leastPace, float64(p.counted), float64(answers)/3/(slots*slotTime).Seconds())
 	return p.perSecond
 }

@@ -26,7 +26,7 @@ func TestThePaceRisesAtOnceFallsSlowlyAndStandsStillInAnOutage(t *testing.T) {
 	}
 	is(0, 64, "at first")
 	for range 600 {
-		p.answer()
+		p.answer(true)
 	}
 	is(0, 400, "as 1,200 new voters are answered in a second")
 	is(behindFrom, 800, "once the gateway is behind with them")
@@ -38,4 +38,15 @@ func TestThePaceRisesAtOnceFallsSlowlyAndStandsStillInAnOutage(t *testing.T) {
 	is(0, 1000, "after one quick one")
 	spend(200, 1)
 	is(0, 64, "in the end")
+}
+
+// Such a gateway is answering as fast as it can. To call voters back at nearly that rate would leave no time for their ballots.
+func TestAGatewayThatIsBehindOnSharedConnectionsDoesNotRaiseItsPace(t *testing.T) {
+	var p pace
+	for range 600 {
+		p.answer(false)
+	}
+	if got := p.estimate(behindFrom); got != 400 {
+		t.Errorf("as it answers 1,200 new voters in a second, the pace is %.1f; want 400", got)
+	}
 }

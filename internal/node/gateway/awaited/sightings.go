@@ -24,6 +24,8 @@ type Sighting struct {
 	HereMs, FirstMs int64
 	// From is who first brought it here.
 	From limit.Caller
+	// Dialled says that it came on a connection of its voter's own, which cost a handshake.
+	Dialled bool
 	// Withdraws says that the notice's change will not come, or has had its turn.
 	Withdraws bool
 	// mayBeCounted says that the notice may be that of a change which was logged, and never seen here. A copy that comes later ends that.
