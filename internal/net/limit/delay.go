@@ -82,9 +82,15 @@ func (in *Input) TakeDelay(busy time.Duration) (delay time.Duration, turnedAway 
 // noteDelay takes the age of some bytes that have had their turn, and how much of that was the wait for it. Anybody can make
 // their own bytes old, by sending more than is read. That holds up nobody else, unless the connection carries voters. It needs c.mu held.
 func (c *Conn) noteDelay(age, inTurn time.Duration) {
-	in := c.listener.input
-	if !in.Proxied && c.hold.budget == c.listener.strangers {
+	if !c.carriesVoters() {
 		age = min(age, readsPerRequest*inTurn)
 	}
-	in.delays.note(age)
+	c.listener.input.delays.note(age)
 }
+
+// carriesVoters and carriesMany need c.mu held.
+func (c *Conn) carriesVoters() bool {
+	return c.listener.input.Proxied || c.hold.budget != c.listener.strangers
+}
+
+func (c *Conn) carriesMany() bool { return c.IsTrunk() && c.carriesVoters() }

@@ -16,9 +16,11 @@ import (
 const (
 	// mostAhead bounds what has been read ahead of all connections, and mostAheadOfOne that of each.
 	mostAhead, mostAheadOfOne = 128 << 20, 4 << 20
+	// mostAheadOfMany is for one that carries many voters, whose stubs come behind others' uploads. It is more than HTTP/2's window lets them send.
+	mostAheadOfMany = 20 << 20
 	// aheadEvery is how often a connection that has fallen behind is read ahead, and so how exact its dates are.
 	aheadEvery = 10 * time.Millisecond
-	// aheadInLine is how often one that waits for a turn is. A voter is owed a receipt if they were that early.
+	// aheadInLine is how often one voter's is, while it waits for a turn. A voter is owed a receipt if they were that early.
 	aheadInLine = time.Second
 	// readsPerVisit is enough for a handshake, a poll's key, a stub and a ballot. They go before the caller's other
 	// connections, or a voter would wait behind the whole crowd some twenty times, and nobody would finish until all did.
@@ -188,11 +190,17 @@ func (c *Conn) Read(buffer []byte) (n int, err error) {
 
 // await returns in a turn. A voter's stub may come meanwhile, and must not be dated by the end of that wait.
 func (c *Conn) await(turn <-chan struct{}) {
+	c.mu.Lock()
+	every := aheadInLine
+	if c.carriesMany() { // the kernel dates only the last bytes, which would be another voter's
+		every = aheadEvery
+	}
+	c.mu.Unlock()
 	for called := false; !called; c.readAhead() {
 		select {
 		case <-turn:
 			called = true
-		case <-time.After(aheadInLine):
+		case <-time.After(every):
 		}
 	}
 }
@@ -287,7 +295,11 @@ func (c *Conn) readAhead() {
 	c.lookedAhead = time.Now()
 	buffer := scratch.Get().(*[stride]byte)
 	defer scratch.Put(buffer)
-	for n := stride; n == stride && c.aheadSize < mostAheadOfOne && c.listener.input.ahead.Load() < mostAhead; {
+	most := mostAheadOfOne
+	if c.carriesMany() {
+		most = mostAheadOfMany
+	}
+	for n := stride; n == stride && c.aheadSize < most && c.listener.input.ahead.Load() < mostAhead; {
 		if n = readNow(c.Conn, buffer[:]); n > 0 {
 			c.ahead = append(c.ahead, chunk{bytes.Clone(buffer[:n]), lastCame(c.Conn)})
 			c.chargeAhead(n + perChunk)
