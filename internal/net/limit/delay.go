@@ -93,4 +93,4 @@ func (c *Conn) carriesVoters() bool {
 	return c.listener.input.Proxied || c.hold.budget != c.listener.strangers
 }
 
-func (c *Conn) carriesMany() bool { return c.IsTrunk() && c.carriesVoters() }
+func (c *Conn) carriesMany() bool { return c.trunk.Load() != nil && c.carriesVoters() }

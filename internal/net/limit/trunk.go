@@ -37,8 +37,15 @@ func (c *Conn) noteShared() {
 	}
 }
 
-// IsTrunk reports whether the connection carries many voters.
-func (c *Conn) IsTrunk() bool { return c != nil && c.trunk.Load() != nil }
+// IsShared reports whether the connection has carried more requests than one voter makes.
+func (c *Conn) IsShared() bool {
+	if c == nil {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.requests >= trunkAfter
+}
 
 // Write may return a few milliseconds before the bytes are sent.
 func (c *Conn) Write(data []byte) (int, error) {
