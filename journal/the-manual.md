@@ -30,7 +30,7 @@ A reader who wrote none of version 4 compared promises.md, promise-list.md and S
 | P62 | A request is refused while every shard is out | Yes |
 | P62 | A request with no `draw_window_ms`, as all of 3.1's are, is refused while the line for draws is long | No |
 | P34, P35 | After a total outage the replicas wait for a silent gateway, for 2 s or a minute. That can cost receipts and polls | As a miss of P34 |
-| P4 | A total can wait behind 4 polls for each of a box's processors, where it was 100 in all. Its members may then be named. Where nodes are near, that is fewer on any box of under 25 cores | No. promises.md says 16, and the code and the known issues say 4 |
+| P4 | A total can wait behind 4 polls for each of a box's processors, where it was 100 in all. Its members may then be named. Where nodes are near, that is fewer on any box of under 25 cores | Since mended: the known miss is at 100 polls again |
 | P4, P5 | A crowd at over half of the gateways puts off the seal's last moment, by up to an hour. So that many lying gateways can hold a poll open, and let voters in, for that long | No. SECURITY.md still gives five minutes, outages apart |
 | P10, P17 | A gateway that has been cut off for 30 s is not waited for if all the others say, even falsely, that its URL is dead. The result warns | Only SECURITY.md does |
 | P21 | A result with no fault or overload can warn: after an `OverWeight`, a sleeping tab, or a voter who was slow to open the poll. The lab's checker accepts those | Only promises.md does |
