@@ -35,7 +35,9 @@ Seconds from `Desk.CloseNow` to the new close, with a delay on each call; one ru
 | 350 | 7.3, 7.0, 7.3 | 4.9, 4.5, 4.9 |
 | 600 | 8.4 | 5.4 |
 
-The tally comes after that. At 350 ms one run had its result within 5 s, and at 600 ms none can. Two or three reads come before the write, and could go together.
+The tally comes after that. At 350 ms one run had its result within 5 s, and at 600 ms none can. Two or three reads came before the write.
+
+They now go together. With a new client at 600 ms, one run each, the close came after 4.8 s in place of 6.0, and the checked result after 5.7 s in place of 6.9. Of that, 1.2 s is for the eras and the record, 3.6 s is the move's way and the voters' notice, and 0.9 s is the result's way back with its proofs. Even with the eras known it would be 5.1 s. Only a shorter notice, or a move that leaves the time to the ledger, could mend it, and either is a new rule.
 
 ## A status of 50,000 voters
 

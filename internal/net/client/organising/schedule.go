@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -98,15 +99,23 @@ var closingMargins = []time.Duration{300 * time.Millisecond, 700 * time.Millisec
 // CloseNow closes a poll as soon as the ledger allows, which is three seconds on, and returns its record.
 // It leaves one that closes by then anyway, so it is safe to repeat.
 func (c *Client) CloseNow(ctx context.Context, key ed25519.PrivateKey, id uint64) (*api.Job, error) {
+	// A room is waiting, so the three reads go together. The clock is checked now, so that it takes nothing from the margin.
+	timing, stop := context.WithCancel(ctx)
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	defer stop()
+	var arrivals []time.Duration
+	var wrongClock, untimed error
+	asking.Go(func() { wrongClock = c.CheckClock(timing) })
+	asking.Go(func() {
+		arrivals, untimed = client.Ask(timing, c.Client, c.Arrivals(func(ahead time.Duration) bool { return ahead.Abs() <= closingMargins[1] }))
+	})
 	job, err := c.glanceAtJob(ctx, id)
 	if err != nil || job.GetStage() > api.Stage_STAGE_VOTING {
 		return job, cmp.Or(err, client.Failure(job))
 	}
-	if err := c.CheckClock(ctx); err != nil { // now, so that it takes nothing from the margin
-		return nil, err
-	}
-	arrivals, err := client.Ask(ctx, c.Client, c.Arrivals(func(ahead time.Duration) bool { return ahead.Abs() <= closingMargins[1] }))
-	if err != nil {
+	asking.Wait()
+	if err := cmp.Or(wrongClock, untimed); err != nil {
 		return nil, err
 	}
 	var closed *api.Job
