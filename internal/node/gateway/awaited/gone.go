@@ -59,6 +59,9 @@ func (c *Core) forget(v *voter) {
 	default:
 		p.unnamed++
 	}
+	if v.state == expected || v.state == givenUp {
+		c.revision++
+	}
 	c.remove(v)
 	c.file(p)
 }
@@ -67,6 +70,6 @@ func (c *Core) forget(v *voter) {
 func (c *Core) recall(p *poll, key turn) {
 	if _, isGone := p.gone[key]; isGone {
 		delete(p.gone, key)
-		c.gone--
+		c.gone, c.revision = c.gone-1, c.revision+1
 	}
 }

@@ -19,6 +19,7 @@ func (v *voter) awaitedOnTrust() bool { return v.isLatecomer() && !v.vetted && v
 
 // Vetted notes that Q replicas have no row for a voter, and no reason to refuse one.
 func (c *Core) Vetted(who Voter) {
+	delete(c.unchecked, who)
 	if v := c.find(who); v != nil {
 		v.vetted = true
 		c.restate(v)
@@ -76,6 +77,7 @@ func (c *Core) restate(v *voter) {
 	// Or it may have been put off, so one who keeps coming back keeps their date.
 	matters := timely || (standing == Late && v.firstMs < p.LatestMs && v.silentMs == 0)
 	c.count(v, -1)
+	wasGivenUp := v.state == givenUp
 	switch {
 	case !timely || !v.standsByOne() || (v.failed && v.hand != Proved) || (p.wary && v.isLatecomer() && !v.vetted):
 		v.state = uncounted
@@ -87,6 +89,9 @@ func (c *Core) restate(v *voter) {
 		v.state = givenUp
 	default:
 		v.state = uncounted
+	}
+	if wasGivenUp != (v.state == givenUp) {
+		c.revision++
 	}
 	if c.count(v, 1); v.state != uncounted && p.ClosesMs <= c.nowMs {
 		c.listed[p.id] = p

@@ -116,12 +116,45 @@ func TestAVoterWhoComesBackThroughAnotherGatewayLeavesNone(t *testing.T) {
 	})
 }
 
-func TestBugARestartForgetsAVoterWhoFellSilentEarly(t *testing.T) {
+func TestARestartKeepsAVoterWhoFellSilentEarly(t *testing.T) {
+	run(t, bubble.Config{}, func(r *rig) {
+		p, _ := r.leaveEarly()
+		r.Gateways[0].Restart()
+		if p.sealed(1, 0, prompt) == nil {
+			r.t.Error("a voter with a ticket is not counted, and the seal does not warn")
+		}
+	})
+}
+
+func TestOnlyThoseWhoNeverCameBackWarnAfterRestarts(t *testing.T) {
+	run(t, bubble.Config{}, func(r *rig) {
+		p := r.poll(3 * intake.Lead)
+		whileDown, afterwards, never := p.ballot(0), p.ballot(1), p.ballot(2)
+		for _, data := range [][]byte{whileDown, afterwards, never} {
+			r.stub(0, data).room()
+		}
+		time.Sleep(3 * intake.W)
+		r.Gateways[0].Kill()
+		r.cast(1, whileDown).receipt()
+		r.Gateways[0].Start()
+		time.Sleep(intake.V + 3*intake.W)
+		r.cast(1, afterwards).receipt()
+		time.Sleep(intake.W)
+		r.Gateways[0].Restart()
+		if troubles := p.sealed(2, 0, prompt); len(troubles) != 1 || troubles[0].GivenUp != 1 {
+			r.t.Errorf("one voter with a ticket is not counted, and the seal has the troubles %v", troubles)
+		}
+	})
+}
+
+func TestBugARestartForgetsAVoterWhoIsNotYetGivenUp(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
 	run(t, bubble.Config{}, func(r *rig) {
-		p, _ := r.leaveEarly()
+		p := r.poll(3 * intake.Lead)
+		r.cast(0, p.ballot(0)).receipt()
+		r.stub(0, p.ballot(1)).room()
 		r.Gateways[0].Restart()
 		if p.sealed(1, 0, prompt) == nil {
 			r.t.Error("a voter with a ticket is not counted, and the seal does not warn")
