@@ -19,6 +19,9 @@ A gateway now remembers such a voter's number and turn, and counts them as given
 
 **Cost.** In a large poll somebody will often leave between a stub and an upload, so more results warn. The set has 1,048,576 places, and 64 more for each poll. Voters beyond that are only counted.
 
-**Still open.** A restart forgets the set, and warns only in the last minute.
+**Restarts.** At first a restart forgot the set, and warned only in the last minute. A gateway now saves it within a second of any change, off the ticket's path. The next run takes it up as it learns of each poll, and asks the ledger about each voter, who may have been counted meanwhile.
+The file names 16,384 voters, and 64 more for each poll. Any others are only counted, and warn even if they come back. A reset that loses leaves voids it.
 
-**Test.** `TestAVoterWithATicketWhoFallsSilentEarlyLeavesAWarning`, `TestAVoterWhoComesBackThroughAnotherGatewayLeavesNone` and `TestThoseGivenUpLongAgoCountUntilTheLogHasThem`. `TestBugARestartForgetsAVoterWhoFellSilentEarly` is expected to fail.
+**Still open.** A voter who is not yet given up is not saved. That is for W and a second or two after they fall silent, and through any pause. To save those too would warn of false ballots that another gateway has since refused, and write a whole crowd every second. A lost file is silent too.
+
+**Test.** `TestAVoterWithATicketWhoFallsSilentEarlyLeavesAWarning`, `TestAVoterWhoComesBackThroughAnotherGatewayLeavesNone` and `TestThoseGivenUpLongAgoCountUntilTheLogHasThem`. For restarts, `TestARestartKeepsAVoterWhoFellSilentEarly` and `TestOnlyThoseWhoNeverCameBackWarnAfterRestarts`. `TestBugARestartForgetsAVoterWhoIsNotYetGivenUp` is expected to fail.
