@@ -368,7 +368,7 @@ func (x *Condition) GetOptions() []uint32 {
 	return nil
 }
 
-// Paper is a registrar's return of the paper ballots of an election, or of one poll. It is
+// Paper is a registrar's return of the paper ballots of an election. It is
 // a file beside their archives, and is not in the log. docs/formats-3.md says what an audit proves of it.
 type Paper struct {
 	state protoimpl.MessageState `protogen:"open.v1"`

@@ -907,7 +907,9 @@ type JobSpec struct {
 	// With a draw window, the job waits in line for its draw for so long, in place of the genesis's.
 	DrawWindowMs int64 `protobuf:"varint,301,opt,name=draw_window_ms,json=drawWindowMs,proto3" json:"draw_window_ms,omitempty"`
 	// It needs a standing roll and version 4, which is version 3 in all but that no tool of 3.1 takes it for a poll that it knows.
-	Electorate    *Electorate `protobuf:"bytes,302,opt,name=electorate,proto3" json:"electorate,omitempty"`
+	Electorate *Electorate `protobuf:"bytes,302,opt,name=electorate,proto3" json:"electorate,omitempty"`
+	// Paper ballots are to be added, so the online ones decide nothing alone. It needs version 4, and only picks and motions.
+	Paper         bool `protobuf:"varint,310,opt,name=paper,proto3" json:"paper,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1262,6 +1264,13 @@ func (x *JobSpec) GetElectorate() *Electorate {
 		return x.Electorate
 	}
 	return nil
+}
+
+func (x *JobSpec) GetPaper() bool {
+	if x != nil {
+		return x.Paper
+	}
+	return false
 }
 
 // Electorate makes a job a contest, which admits only some of its roll.
@@ -6154,7 +6163,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\aGateway\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xb3\f\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xca\f\n" +
 	"\aJobSpec\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\tR\x05title\x126\n" +
 	"\tquestions\x18\x02 \x03(\v2\x18.quorumglass.v1.QuestionR\tquestions\x12\x1c\n" +
@@ -6214,7 +6223,8 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x0edraw_window_ms\x18\xad\x02 \x01(\x03R\fdrawWindowMs\x12;\n" +
 	"\n" +
 	"electorate\x18\xae\x02 \x01(\v2\x1a.quorumglass.v1.ElectorateR\n" +
-	"electorate\"\x99\x01\n" +
+	"electorate\x12\x15\n" +
+	"\x05paper\x18\xb6\x02 \x01(\bR\x05paper\"\x99\x01\n" +
 	"\n" +
 	"Electorate\x128\n" +
 	"\x06limits\x18\x01 \x03(\v2 .quorumglass.v1.Electorate.LimitR\x06limits\x12\x12\n" +

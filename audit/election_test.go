@@ -28,7 +28,7 @@ func (s *rowSite) northernSeat() (*rowPoll, *api.Details) {
 	roll := must(organiser.GetRoll(ctx, must(organiser.MakeRoll(ctx, s.Treasury, &api.MakeRoll{Registrar: keyfile.Public(s.registrar), Size: 40, Breakdowns: regions}))))
 	seat := func(region string) *api.JobSpec {
 		spec := s.Spec(8 * time.Second)
-		spec.Title, spec.Roll, spec.Breakdowns, spec.Quorum = region, roll.Id, regions, 5
+		spec.Title, spec.Roll, spec.Breakdowns, spec.Quorum, spec.Paper = region, roll.Id, regions, 5, true
 		spec.Electorate = &api.Electorate{Size: 6, Limits: must(organising.Limits(regions, map[string][]string{"region": {region}}))}
 		spec.Questions[0].Seats = 1
 		spec.Questions = append(spec.Questions, &api.Question{Text: "Which red?", Options: []string{"dark", "light"}, Min: 1, Max: 1, Optional: true})
@@ -91,6 +91,7 @@ var falsePapers = map[string]func(*api.Paper){
 	"not on the roll":       func(p *api.Paper) { p.StruckOff[3].Serial = 40 },
 	"has only 6 voters":     func(p *api.Paper) { p.StruckOff[3].Cell = north },
 	"from only 1 voters":    func(p *api.Paper) { p.StruckOff = p.StruckOff[2:] },
+	"cannot weigh 2":        func(p *api.Paper) { p.StruckOff[0].Weight, p.StruckOff[1].Weight = 2, 2 },
 	"cannot weigh 3":        func(p *api.Paper) { p.Contests[0].Weight = 3 },
 	"no paper ballots of":   func(p *api.Paper) { p.Contests[0].Digest = nil },
 	"totals for each":       func(p *api.Paper) { p.Contests[0].Questions = p.Contests[0].Questions[:1] },

@@ -29,6 +29,9 @@ type Election struct {
 	Language     string
 	Translations Translations
 	Logo         []byte
+	// Paper lets members vote on paper too, in an election of picks and motions. It is off because nobody then wins until
+	// [StandingRoll.SignPaper] has added totals that nothing proves; set it if some cannot vote online (journal/paper.md).
+	Paper bool
 }
 
 // A Contest's Poll needs a Title of its own, and no Voters. Its price, minimum and turnout go by those who may vote in it.
@@ -66,6 +69,7 @@ func (r *StandingRoll) draftOf(roll *organising.VoterRoll, e Election) (*electio
 		if err != nil {
 			return nil, fmt.Errorf("%q: %w", contest.Title, err)
 		}
+		request.Spec.Paper = e.Paper
 		d.Requests = append(d.Requests, request)
 	}
 	return d, nil

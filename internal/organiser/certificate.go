@@ -56,6 +56,9 @@ type Dossier struct {
 	Closed  time.Time
 	// Contests has the poll itself, if it is no election.
 	Contests []ContestStatus
+	// Paper and its file are nil unless the election takes paper.
+	Paper     *api.Paper
+	PaperFile []byte
 }
 
 // Dossier refuses until every archive has been saved and audited as it now is.
@@ -72,12 +75,19 @@ func (d *Desk) Dossier(ctx context.Context, id string) (*Dossier, error) {
 		return nil, Problem("There is no result to certify.")
 	}
 	v, rows := &Dossier{Status: summaryOf(p), Network: describe(c.Genesis()), Closed: p.Closes()}, []*Poll{p}
+	if p.PartOf != "" && p.Job.Spec().GetPaper() {
+		return nil, Problem("A contest that takes paper is certified only with its election.")
+	}
 	if p.IsElection {
 		e, contests, err := d.storedElection(id)
 		if err != nil {
 			return nil, err
 		}
-		rows = contests
+		if rows = contests; e.TakesPaper() {
+			if v.PaperFile, v.Paper, err = d.checkedPaper(id); err != nil {
+				return nil, err
+			}
+		}
 		if v.Archive, err = d.judgeElection(e, rows); err != nil {
 			return nil, err
 		}

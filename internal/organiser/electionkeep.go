@@ -28,16 +28,15 @@ func (d *Desk) keepElection(ctx context.Context, p *Poll) {
 	if err != nil {
 		return // if the disk fails, so does every page
 	}
-	ends, verdicts := sha256.New(), sha256.New()
+	rendered, ok := endsOf(rows)
+	if !ok {
+		return
+	}
+	verdicts := sha256.New()
 	for _, row := range rows {
-		if row == nil {
-			continue
+		if row != nil {
+			fmt.Fprintln(verdicts, row.Number, row.Archive.Audit, row.Archive.Digest, row.Marked)
 		}
-		if row.Stage() == Complete && !row.HasResult {
-			return
-		}
-		fmt.Fprintln(ends, row.Number, row.Job.GetFinal().GetTimeMs(), row.Notes)
-		fmt.Fprintln(verdicts, row.Number, row.Archive.Audit, row.Archive.Digest, row.Marked)
 	}
 	archive := p.Archive
 	if digest := fmt.Sprintf("%x", verdicts.Sum(nil)); digest != archive.Digest {
@@ -47,7 +46,7 @@ func (d *Desk) keepElection(ctx context.Context, p *Poll) {
 	if err != nil {
 		return
 	}
-	if rendered := fmt.Sprintf("%x", ends.Sum(nil)); rendered != p.Election.Rendered {
+	if rendered != p.Election.Rendered {
 		err = d.saveElectionResult(ctx, p, e, rows, rendered)
 	}
 	if archive.Trouble = Explain(err); ctx.Err() == nil {
@@ -55,10 +54,59 @@ func (d *Desk) keepElection(ctx context.Context, p *Poll) {
 	}
 }
 
+// endsOf tells one state of the contests' results from another. It is not ok while any is still to be saved.
+func endsOf(rows []*Poll) (digest string, ok bool) {
+	ends := sha256.New()
+	for _, row := range rows {
+		if row == nil {
+			continue
+		}
+		if row.Stage() == Complete && !row.HasResult {
+			return "", false
+		}
+		fmt.Fprintln(ends, row.Number, row.Job.GetFinal().GetTimeMs(), row.Notes)
+	}
+	return fmt.Sprintf("%x", ends.Sum(nil)), true
+}
+
 func (d *Desk) saveElectionResult(ctx context.Context, p *Poll, e *election.Election, rows []*Poll, rendered string) error {
-	c, key, err := d.account()
+	_, paper, err := d.savedPaper(p.ID)
 	if err != nil {
 		return err
+	}
+	forms, err := d.renderElection(ctx, p.ID, e, rows, paper)
+	if err != nil {
+		return err
+	}
+	return d.db.Change(p.ID, func(tx *store.Tables, now *Poll) error {
+		if now.Election.Paper != p.Election.Paper { // a return has been signed meanwhile, and saved with its own results
+			return nil
+		}
+		if now.HasResult {
+			now.Notice = "A contest's report has changed, and so has the election's. Replace any copies that you have published."
+		}
+		now.HasResult, now.Election.Rendered = true, rendered
+		return forms.put(tx)
+	})
+}
+
+// renderings are results by their row, and then by extension.
+type renderings map[string]map[string][]byte
+
+func (all renderings) put(tx *store.Tables) (err error) {
+	for id, forms := range all {
+		for extension, content := range forms {
+			err = errors.Join(err, tx.Files.PutResult(id, extension, content))
+		}
+	}
+	return err
+}
+
+// renderElection gives each contest's result too, if there is paper to add to it.
+func (d *Desk) renderElection(ctx context.Context, id string, e *election.Election, rows []*Poll, paper *api.Paper) (renderings, error) {
+	c, key, err := d.account()
+	if err != nil {
+		return nil, err
 	}
 	ctx, cancel := client.WithStallTimeout(ctx, longPatience)
 	defer cancel()
@@ -75,23 +123,24 @@ func (d *Desk) saveElectionResult(ctx context.Context, p *Poll, e *election.Elec
 	})
 	for i, row := range rows {
 		if err := election.At(failure, i); err != nil && row != nil && row.Stage() == Complete {
-			return inContest(e.Contests[i].Title, err)
+			return nil, inContest(e.Contests[i].Title, err)
 		}
 	}
-	forms, err := d.config.RenderElection(e, results, failure)
-	if err != nil {
-		return err
+	all := renderings{}
+	if paper != nil {
+		if err := election.AddPaper(ctx, results, paper); err != nil {
+			return nil, err
+		}
+		for i, result := range results {
+			if result != nil && err == nil {
+				all[rows[i].ID], err = d.config.Render(result)
+			}
+		}
 	}
-	return d.db.Change(p.ID, func(tx *store.Tables, p *Poll) error {
-		if p.HasResult {
-			p.Notice = "A contest's report has changed, and so has the election's. Replace any copies that you have published."
-		}
-		p.HasResult, p.Election.Rendered = true, rendered
-		for extension, content := range forms {
-			err = errors.Join(err, tx.Files.PutResult(p.ID, extension, content))
-		}
-		return err
-	})
+	if err == nil {
+		all[id], err = d.config.RenderElection(e, results, failure)
+	}
+	return all, err
 }
 
 // judgeElection returns the worst of the verdicts on the contests' archives. It has none while one is to come.
@@ -121,7 +170,7 @@ func (d *Desk) judgeElection(e *election.Election, rows []*Poll) (whole Archive,
 	return whole, nil
 }
 
-// ElectionArchives returns a function that writes every contest's archive into one zip file, under the names that "election export" gives them.
+// ElectionArchives returns a function that writes every contest's archive into one zip file, under the names that "election export" gives them, and any return of paper ballots.
 func (d *Desk) ElectionArchives(id string) (write func(io.Writer) error, _ error) {
 	_, rows, err := d.storedElection(id)
 	rows = slices.DeleteFunc(rows, func(row *Poll) bool { return !hasArchive(row) })
@@ -133,15 +182,25 @@ func (d *Desk) ElectionArchives(id string) (write func(io.Writer) error, _ error
 			return nil, inContest(row.Job.Spec().GetTitle(), err)
 		}
 	}
+	paper, _, unread := d.savedPaper(id)
 	return func(w io.Writer) error {
 		all := zip.NewWriter(w)
+		if paper != nil {
+			part, err := all.Create(election.PaperFile)
+			if err == nil {
+				_, err = part.Write(paper)
+			}
+			if err != nil {
+				return err
+			}
+		}
 		for _, row := range rows {
 			if err := storeIn(all, fmt.Sprintf("poll-%d.zip", row.Number), row.Archive.Path); err != nil {
 				return err
 			}
 		}
 		return all.Close()
-	}, err
+	}, cmp.Or(err, unread)
 }
 
 func storeIn(all *zip.Writer, name, path string) error {

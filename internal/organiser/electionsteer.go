@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/ed25519"
 
-	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client/election"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
@@ -55,10 +54,7 @@ func (d *Desk) steerElection(ctx context.Context, id string, change steering) er
 	if _, isPartlyDone := failure.(*election.PartialError); isPartlyDone {
 		failure = explainContests(failure, "It was done for any other contest. Do it again to finish.")
 	}
-	if refusal, ok := failure.(*api.Refusal); ok {
-		failure = Problem(sentence(refusal.GetMessage()))
-	}
-	return cmp.Or(explainContests(failure, nothingChanged), err, d.refreshElection(id))
+	return cmp.Or(explainContests(inWords(failure), nothingChanged), err, d.refreshElection(id))
 }
 
 const nothingChanged = "So no contest was changed."

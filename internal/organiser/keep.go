@@ -136,6 +136,10 @@ func (d *Desk) putResult(p *Poll, result *observing.Result) error {
 	}
 	outlived := result.Unproved
 	d.recallProofs(p, result)
+	result, err := d.withPaper(p, result)
+	if err != nil {
+		return err
+	}
 	forms, err := d.config.Render(result)
 	if err != nil {
 		return err

@@ -113,7 +113,7 @@ type Quorum struct {
 // quorumOf returns nil if the poll has none.
 func quorumOf(p *Poll) *Quorum {
 	spec := p.Job.Spec()
-	if spec.GetQuorum() == 0 {
+	if spec.GetQuorum() == 0 || spec.GetPaper() { // whose quorum the online ballots do not settle
 		return nil
 	}
 	cast, decimals := cmp.Or(p.Job.GetFinal().GetTurnout(), p.Job.GetTurnout()).GetWeight(), count.Decimals(spec.GetWeightDecimals())

@@ -14,7 +14,7 @@ import (
 // Selections names the parts of a poll's voters that can be asked for.
 var Selections = map[string]func(Voter) bool{
 	"all":        func(Voter) bool { return true },
-	"voted":      func(v Voter) bool { return v.Voted },
+	"voted":      func(v Voter) bool { return v.Voted || v.OnPaper },
 	"not-voted":  func(v Voter) bool { return v.HasVoted() == "no" },
 	"no-address": func(v Voter) bool { return v.Email == "" },
 	"failed":     func(v Voter) bool { return v.Message.State == "failed" },
@@ -40,7 +40,10 @@ func (d *Desk) Voters(id, selection, search string) ([]Voter, error) {
 	if lacksSome && strings.HasSuffix(selection, "voted") && d.isOutlived(p) {
 		return nil, Problem("The network no longer keeps who voted, and not all were read in time, so that list would be short. The list of everyone says what is known.")
 	}
+	struck, unread := d.db.Files.StruckOff(id)
+	err = cmp.Or(err, unread)
 	for i, v := range voters {
+		_, voters[i].OnPaper = slices.BinarySearch(struck, v.Serial)
 		voters[i].Unread = lacksSome && !v.Voted
 		voters[i].Revoked = !v.Left && p.LacksLink(v.Member) && !p.Issuing.IsReplacing(v.Serial)
 	}

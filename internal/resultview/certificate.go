@@ -1,6 +1,7 @@
 package resultview
 
 import (
+	"crypto/sha256"
 	_ "embed"
 	"fmt"
 	"html/template"
@@ -9,6 +10,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client/observing"
@@ -30,8 +32,22 @@ type Certificate struct {
 	// Verdict is the audit's, of all the archives together, and Finding the first thing that was wrong.
 	Verdict audit.Verdict `json:"verdict"`
 	Finding string        `json:"finding,omitempty"`
+	// Paper is nil unless the results have paper ballots.
+	Paper *CertifiedPaper `json:"paper,omitempty"`
 	// Notes are further lines about the whole, such as the digest of a console's log.
 	Notes []plan.Term `json:"notes,omitempty"`
+}
+
+// A CertifiedPaper names a return, since a registrar could sign several.
+type CertifiedPaper struct {
+	StruckOff int `json:"struck_off"`
+	// Digest is the SHA-256 of its file, in hex.
+	Digest string `json:"digest"`
+}
+
+// CertifyPaper is given a return, and its file.
+func CertifyPaper(file []byte, paper *api.Paper) *CertifiedPaper {
+	return &CertifiedPaper{len(paper.StruckOff), fmt.Sprintf("%x", sha256.Sum256(file))}
 }
 
 // A Certified is one contest's line.
@@ -41,6 +57,8 @@ type Certified struct {
 	For     string `json:"for,omitempty"`
 	Voters  uint32 `json:"voters"`
 	Ballots uint32 `json:"ballots"`
+	// Split says how many of those were online and how many on paper, if the poll takes paper.
+	Split string `json:"split,omitempty"`
 	// Outcome has a line for each question, or says why there is no result.
 	Outcome []string `json:"outcome"`
 	// Brief is the same with no totals, for a page that has no room for them.
@@ -61,12 +79,17 @@ func Certify(result *observing.Result) Certified {
 	if spec := result.Job.Spec(); spec.GetElectorate() != nil {
 		line.For = plan.DescribeElectorate(spec)
 	}
-	for _, q := range v.Questions {
+	for i, q := range v.Questions {
 		text := strings.ReplaceAll(q.headline(), "\n", "; ")
 		if q.Text != v.Title {
 			text = q.Text + " — " + text
 		}
-		line.Outcome, line.Brief = append(line.Outcome, text+q.certifiedTotals()), append(line.Brief, text)
+		line.Outcome, line.Brief = append(line.Outcome, text+q.certifiedTotals()+v.certifiedParts(i)), append(line.Brief, text)
+	}
+	if v.OnlineOnly {
+		line.Split = "online only"
+	} else if v.Paper != nil {
+		line.Split = fmt.Sprintf("%d online, %d on paper", v.Online.Ballots, v.Paper.Ballots)
 	}
 	if note := v.QuorumNote(); note != "" {
 		line.Outcome = append(line.Outcome, strings.TrimSpace(note)) // a headline says so itself if that was not met
@@ -77,12 +100,17 @@ func Certify(result *observing.Result) Certified {
 	return line
 }
 
+const mostCertifiedOptions = 6
+
 // certifiedTotals follow a verdict on a pick, if they are few enough for one page.
 func (q QuestionResult) certifiedTotals() string {
-	const mostOptions = 6
-	if q.Verdict() == nil || q.rule.Ranks() || q.Stages != nil || len(q.Options) > mostOptions {
+	if q.Verdict() == nil || q.rule.Ranks() || q.Stages != nil || len(q.Options) > mostCertifiedOptions {
 		return ""
 	}
+	return q.listedTotals()
+}
+
+func (q QuestionResult) listedTotals() string {
 	return " (" + strings.ReplaceAll(optionLines(q.Options, func(o optionResult) string { return string(o.Total) }), "\n", ", ") + ")"
 }
 
@@ -95,7 +123,7 @@ func (c Certificate) WriteText(w io.Writer) {
 		for _, text := range contest.Outcome {
 			outcome += 1 + utf8.RuneCountInString(text+contest.Warning)/lettersInALine
 		}
-		lines += 1 + max(outcome, 1+utf8.RuneCountInString(contest.Title+contest.For)/lettersInALine)
+		lines += 1 + max(outcome, 1+min(len(contest.Split), 1), 1+utf8.RuneCountInString(contest.Title+contest.For)/lettersInALine)
 	}
 	page := template.Must(template.New("").Funcs(template.FuncMap{
 		"percent": func(c Certified) string {

@@ -42,22 +42,27 @@ type BaseView struct {
 	Weight json.Number `json:"weight"`
 }
 
-func newBaseView(job *api.Job, base *api.Question_Base) *BaseView {
+func newBaseView(result *observing.Result, base *api.Question_Base) *BaseView {
 	if base == nil {
 		return nil
 	}
-	weight := max(base.Weight, job.GetFinal().GetTurnout().GetWeight())
+	_, cast := result.Turnout()
+	job, weight := result.Job, max(base.Weight, cast)
 	return &BaseView{strings.ToLower(strings.TrimPrefix(base.Of.String(), "OF_")), Weighed(weight, counting.Decimals(job.Spec().GetWeightDecimals()))}
 }
 
-func newDecisionViews(job *api.Job, decisions []observing.Decision) (views []DecisionView) {
-	questions := Questions(job.Spec())
-	for i, d := range decisions {
+func newDecisionViews(result *observing.Result) (views []DecisionView) {
+	if result.IsOnlineOnly() {
+		return nil
+	}
+	spec := result.Job.Spec()
+	questions := Questions(spec)
+	for i, d := range result.Decisions {
 		q := questions[i]
 		stages := StageTable{q.Options, d.Stages}
 		views = append(views, DecisionView{
 			Declaration: d.Declare(q.Options), Majority: q.Majority, Seats: q.Seats, Funds: q.Funds, Rule: q.Rule, Moves: stages.steps(),
-			Base: newBaseView(job, job.Spec().Questions[i].Base), decision: d, stages: stages, LacksQuorum: !records.QuorumMet(job),
+			Base: newBaseView(result, spec.Questions[i].Base), decision: d, stages: stages, LacksQuorum: !result.QuorumMet(),
 		})
 	}
 	return views

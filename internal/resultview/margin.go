@@ -12,11 +12,15 @@ import (
 // marginsOf says how close a result is, so that a reader can tell whether missing ballots could matter.
 // The pages have the same sentences, in web/pages/explorer/margin.js.
 func marginsOf(result *observing.Result) (sentences []string) {
-	spec, weight := result.Job.Spec(), result.Job.GetFinal().GetTurnout().GetWeight()
+	if result.IsOnlineOnly() {
+		return nil
+	}
+	spec := result.Job.Spec()
+	_, weight := result.Turnout()
 	add := func(what string, margin uint64, unit string) {
 		sentences = append(sentences, fmt.Sprintf("The %s is %s%s.", what, Weighed(margin, counting.Decimals(spec.GetWeightDecimals())), unit))
 	}
-	if !records.QuorumMet(result.Job) {
+	if !result.QuorumMet() {
 		add("margin by which the quorum was missed", spec.Quorum-weight, "")
 	}
 	for i, view := range Questions(spec) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"html/template"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
@@ -48,6 +49,7 @@ func reportOf(result *observing.Result) map[string]any {
 	v.WriteShutOut(&shutOut)
 	return map[string]any{
 		"Result": v, "Spec": job.Spec(), "ShutOut": shutOut.String(), "Revoked": job.GetFinal().GetRoll().GetRevoked(),
+		"Trusted":  slices.DeleteFunc(slices.Clone(v.Trusted), func(what string) bool { return what == observing.TrustedPaper }), // which no audit confirms
 		"Turnout":  fmt.Sprintf("%.1f%%", 100*float64(v.Ballots)/float64(max(v.Voters, 1))),
 		"Weighing": weighing(v.Ballots, v.Weight), "Quorum": v.QuorumNote(),
 		"Closed": display.LocalTime(display.LedgerTime(job.ClosesMs())), "Moves": v.Moves.Sentences(), "For": plan.DescribeElectorate(job.Spec()),

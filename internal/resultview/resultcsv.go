@@ -40,9 +40,17 @@ func csvHeadings(labels []string) []string {
 }
 
 func (v Result) sheet() (sheet resultSheet) {
-	sheet.addGroup(groupResult{Ballots: v.Ballots, Weight: v.Weight, Questions: v.Questions})
+	sheet.addCounted(v, groupResult{Ballots: v.Ballots, Weight: v.Weight, Questions: v.Questions}, "combined", false)
+	for _, part := range v.Parts() {
+		sheet.addCounted(v, groupResult{Ballots: part.Ballots, Weight: part.Weight, Questions: part.Questions}, strings.ToLower(part.name), part.Proved)
+	}
 	for _, g := range v.Groups {
-		sheet.addGroup(g)
+		sheet.addCounted(v, g, "online", !v.Unproved)
+	}
+	if v.OnlineOnly {
+		sheet.addColumn("counted", "online only, so nothing is decided")
+	} else if v.Paper != nil {
+		sheet.labels = append(sheet.labels, "counted", "proved")
 	}
 	inUTC := func(t time.Time) string { return t.UTC().Format(time.DateTime + " MST") } // so that the file is the same for everybody
 	for i, move := range v.Moves.sentencesWith(inUTC) {

@@ -11,23 +11,26 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
-	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 type Result struct {
-	Poll      uint64             `json:"poll"`
-	Title     string             `json:"title"`
-	Voters    uint32             `json:"voters"`
-	Ballots   uint32             `json:"ballots"`
-	Weight    json.Number        `json:"weight"`
-	Decimals  counting.Decimals  `json:"weight_decimals,omitempty"`
-	Quorum    json.Number        `json:"quorum,omitempty"`
-	QuorumMet *bool              `json:"quorum_met,omitempty"`
-	Questions []QuestionResult   `json:"questions"`
-	Groups    []groupResult      `json:"groups,omitempty"`
-	Trusted   []string           `json:"trusted"`
-	Signers   []observing.Signer `json:"signers"`
-	Moves     CloseMoves         `json:"close_moves,omitempty"`
+	Poll      uint64            `json:"poll"`
+	Title     string            `json:"title"`
+	Voters    uint32            `json:"voters"`
+	Ballots   uint32            `json:"ballots"`
+	Weight    json.Number       `json:"weight"`
+	Decimals  counting.Decimals `json:"weight_decimals,omitempty"`
+	Quorum    json.Number       `json:"quorum,omitempty"`
+	QuorumMet *bool             `json:"quorum_met,omitempty"`
+	Questions []QuestionResult  `json:"questions"`
+	// OnlineOnly says that the poll takes paper, and none has been added. Once it has, the figures above combine these two.
+	OnlineOnly bool               `json:"online_only,omitempty"`
+	Online     *Part              `json:"online,omitempty"`
+	Paper      *Part              `json:"paper,omitempty"`
+	Groups     []groupResult      `json:"groups,omitempty"`
+	Trusted    []string           `json:"trusted"`
+	Signers    []observing.Signer `json:"signers"`
+	Moves      CloseMoves         `json:"close_moves,omitempty"`
 	// ShutOut is nil unless voters may have been shut out.
 	ShutOut *observing.ShutOut `json:"shut_out,omitempty"`
 	Full    bool               `json:"full,omitempty"`
@@ -51,12 +54,17 @@ func New(result *observing.Result) Result {
 	}
 	spec := result.Job.Spec()
 	v.Decimals = counting.Decimals(spec.GetWeightDecimals())
-	if spec.GetQuorum() > 0 {
-		v.Quorum, v.QuorumMet = Weighed(spec.Quorum, v.Decimals), new(records.QuorumMet(result.Job))
+	if v.OnlineOnly = result.IsOnlineOnly(); spec.GetQuorum() > 0 && !v.OnlineOnly {
+		v.Quorum, v.QuorumMet = Weighed(spec.Quorum, v.Decimals), new(result.QuorumMet())
 	}
-	questions := Questions(spec)
-	v.Questions = newQuestionResults(questions, result.Questions, result.Job.GetTurnout().GetWeight())
-	for i, decision := range newDecisionViews(result.Job, result.Decisions) {
+	questions, weight := Questions(spec), result.Job.GetTurnout().GetWeight()
+	if result.Paper != nil {
+		v.Ballots, weight = result.Turnout()
+		v.Weight = Weighed(weight, v.Decimals)
+		v.addParts(result, questions)
+	}
+	v.Questions = newQuestionResults(questions, result.Questions, weight)
+	for i, decision := range newDecisionViews(result) {
 		v.Questions[i].DecisionView = decision
 	}
 	for _, g := range result.Groups {
@@ -97,9 +105,13 @@ func (v Result) WriteQuestions(w io.Writer, questions []QuestionResult) {
 
 func (v Result) WriteText(w io.Writer) {
 	fmt.Fprintf(w, "Poll %d: %s\n", v.Poll, v.Title)
+	if note := v.PaperNote(); note != "" {
+		fmt.Fprintln(w, note)
+	}
 	v.WriteQuestions(w, v.Questions)
+	v.writeParts(w)
 	for _, g := range v.Groups {
-		fmt.Fprintf(w, "\nGroup %s: %s%s", g.label(), display.Count(g.Ballots, "ballot"), weighing(g.Ballots, g.Weight))
+		fmt.Fprintf(w, "\nGroup %s: %s%s", g.label()+v.OfGroups(), display.Count(g.Ballots, "ballot"), weighing(g.Ballots, g.Weight))
 		if g.Withheld {
 			fmt.Fprint(w, ". Withheld, so that no result covers only a few voters")
 		}
@@ -111,12 +123,12 @@ func (v Result) WriteText(w io.Writer) {
 	v.Moves.WriteText(w)
 	v.WriteShutOut(w)
 	if v.Unproved {
-		fmt.Fprintln(w, "Checked: only that the signed log has these figures.")
+		fmt.Fprintf(w, "Checked: only that the signed log has %s.\n", v.Proves())
 		WriteTrusted(w, v.Trusted)
 		fmt.Fprintln(w, `To check those too, give "quorumglass audit" an archive of the poll.`)
 		return
 	}
-	fmt.Fprintf(w, "Checked: the signed log has these figures, and %d proofs show them to be the decryption of its total.\n", v.shares)
+	fmt.Fprintf(w, "Checked: the signed log has %s, and %d proofs show them to be the decryption of its total.\n", v.Proves(), v.shares)
 	WriteTrusted(w, v.Trusted)
 	if v.Boxed {
 		fmt.Fprintln(w, "The keepers' boxes signed for the total.")

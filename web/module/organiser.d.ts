@@ -148,12 +148,40 @@ export interface StandingRoll {
    * Give no link in a new group in any other way. The network sees only links, and would count one in each constituency.
    */
   move(place: number, group: Terms["group"], members: Members, options?: Retrying): Promise<void>;
+
+  /**
+   * Takes the places of those who sent a paper, once every contest has ended and before any paper is opened.
+   * Whoever voted online in any contest, or was no member at the close, is to be set aside. It changes nothing.
+   */
+  sortPaper(election: number, senders: number[], options?: Retrying): Promise<{ struckOff: number[]; setAside: number[] }>;
+  /**
+   * Returns the text of paper.json, for Election.withPaper and for audits. The network is not told, so publish it with the result.
+   * It refuses a member who is to be set aside, and totals that those who are struck off could not have given.
+   */
+  signPaper(election: number, paper: Paper, options?: Retrying): Promise<string>;
+}
+
+export interface Paper {
+  /** The whole list, with the weights and groups of the close. */
+  voters: Terms[];
+  struckOff: number[];
+  /** By the number of each poll that has a result. One that has failed can have no paper. */
+  counts: Record<number, PaperCount>;
+}
+
+/** One contest's hand count, less any spoilt papers. Their weight may be left out if each weighs 1. Totals are weights too. */
+export interface PaperCount {
+  papers: number;
+  weight?: number;
+  questions: { options: number[]; blank?: number }[];
 }
 
 /** Several polls that a member sees as one ballot. Each contest takes from it whatever it lacks, but for its description. */
 export interface ElectionPlan extends Omit<RollPlan, "questions" | "fee"> {
   title: string;
   contests: ContestPlan[];
+  /** Lets members vote on paper too, if all its questions are picks or motions. It is off because nobody then wins until totals are added that nothing proves (journal/paper.md). */
+  paper?: boolean;
 }
 
 /** Its price, quorum, minimum and turnout go by those who may vote in it. With no fee, it pays the least. */
@@ -193,6 +221,8 @@ export interface Election {
   cancel(options?: Retrying): Promise<void>;
   /** Each contest has a result, or else says why it failed. */
   wait(options?: Retrying): Promise<{ title: string; result?: Result & { locked?: boolean }; failure?: string }[]>;
+  /** Is `wait` for the online and the paper ballots together. It checks the return's signature and bounds, and that nobody who is struck off voted online. */
+  withPaper(text: string, options?: Retrying): ReturnType<Election["wait"]>;
   /** It is refused until every contest has ended. */
   release(options?: Retrying): Promise<void>;
 }

@@ -276,6 +276,7 @@ class Organiser {
 
   #specOf({ votesMayShow, tieBreak, spare, language, translations, logo, partOf, locked, present, ...written }, settings) {
     if (tieBreak !== undefined && tieBreak !== "lot") throw new TypeError('tieBreak can only be "lot"');
+    if (written.paper && !partOf) throw new TypeError("only an election can take paper, but it may have just one contest");
     if (written.lockKey) throw new TypeError("give locked: true, and the module makes the lock's key");
     if (locked) written.lockKey = toBase64(blankLock(lockNetworkOf(this.#network.evidence)));
     const plan = withDefaults(written, settings, spare);
@@ -343,7 +344,7 @@ function checkWeights({ rollSize, maxVoters, maxWeight }, voters) {
 function asVersion3({ groups = [], breakdowns = [], cellMin, ...spec }) {
   if (groups.length > 0 && breakdowns.length > 0) throw new TypeError("a poll has groups or breakdowns, and not both");
   if (groups.length > 0) breakdowns = [{ name: "Group", groups }];
-  return { breakdowns, usedBreakdowns: [...breakdowns.keys()], cellMinimum: cellMin ?? Math.min(5, spec.groupMinimum), ...spec, version: spec.electorate ? 4 : 3 };
+  return { breakdowns, usedBreakdowns: [...breakdowns.keys()], cellMinimum: cellMin ?? Math.min(5, spec.groupMinimum), ...spec, version: spec.electorate || spec.paper ? 4 : 3 };
 }
 
 /** The same defaults as the Go client's. */

@@ -240,6 +240,8 @@ export interface Poll {
   readonly isWeighted: boolean;
   /** Its result is refused as Locked until its organiser releases it. */
   readonly hasLock: boolean;
+  /** Its election takes paper too. Whoever votes online has any paper of theirs set aside. */
+  readonly takesPaper?: boolean;
   /** Its chair may cancel it even after some have voted, while they are too few for a result. */
   readonly maySetAside?: boolean;
   /** The URLs that take its ballots. */
@@ -399,6 +401,11 @@ export interface Result {
   /** Only if the poll has a quorum. If it is not met, nobody wins and no motion is carried. */
   quorum?: number;
   quorum_met?: boolean;
+  /** Its election takes paper too, so these figures name no winner, and say nothing of the quorum. */
+  online_only?: boolean;
+  /** Once an organiser has added paper, the figures here combine these two, and are not proved. Groups have no paper. */
+  online?: Pick<Result, "ballots" | "weight" | "questions"> & { proved: boolean };
+  paper?: Result["online"] & { struck_off?: number };
   questions: QuestionResult[];
   /** A group that is withheld was never decrypted, and has no questions. No group's results decide anything. Its breakdown is named if the roll has several. */
   groups?: { breakdown?: string; group: string; ballots: number; weight: number; withheld: boolean; questions?: QuestionResult[] }[];

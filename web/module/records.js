@@ -79,7 +79,7 @@ export function describe(spec) {
   const [opensMs, closesMs] = [spec.opensMs, spec.closesMs].map((ms) => Number(ms ?? 0));
   const isWeighted = !spec.unweighted && Number(spec.maxWeight) > Number(spec.maxVoters);
   const [earliestCloseMs, latestCloseMs] = [spec.earliestCloseMs, spec.latestCloseMs].map((ms) => Number(ms ?? closesMs));
-  const more = { earliestCloseMs, latestCloseMs, hasDetails: Boolean(spec.detailsHash), hasLock: Boolean(spec.lockKey), groupMinimum: spec.groupMinimum ?? 0, cellMin: spec.cellMinimum ?? 0 };
+  const more = { earliestCloseMs, latestCloseMs, hasDetails: Boolean(spec.detailsHash), hasLock: Boolean(spec.lockKey), ...(spec.paper && { takesPaper: true }), groupMinimum: spec.groupMinimum ?? 0, cellMin: spec.cellMinimum ?? 0 };
   return { title, description, organiser, contact, questions: questionsOf(spec), shuffle, groups: groupNamesOf(spec), opensMs, closesMs, committee, threshold, isWeighted, changes, ...more };
 }
 

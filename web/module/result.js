@@ -67,7 +67,7 @@ export async function resultOf(job, { counts, rankings }, signal = undefined) {
   for (const question of questionsOf(spec)) {
     const outcome = nextOutcome(question, weight);
     const base = question.base && { base: { of: question.base.of, weight: weighed(Math.max(question.base.weight, weight)) } };
-    questions.push({ ...layOut(question, outcome, weighed), ...(await decide(question, { ...outcome, rankings }, poll)), ...base });
+    questions.push({ ...layOut(question, outcome, weighed), ...(!spec.paper && { ...(await decide(question, { ...outcome, rankings }, poll)), ...base }) });
   }
   const breakdownOf = usedBreakdowns.flatMap((used) => breakdowns[used].groups.map(() => breakdowns.length > 1 && breakdowns[used].name));
   const groups = groupNamesOf(spec).map((group, i) => {
@@ -84,7 +84,7 @@ export async function resultOf(job, { counts, rankings }, signal = undefined) {
     ballots: turnout.ballots ?? 0,
     weight: weighed(weight),
     ...(weightDecimals > 0 && { weight_decimals: weightDecimals }),
-    ...(quorum > 0 && { quorum: weighed(quorum), quorum_met: poll.stands }),
+    ...(spec.paper ? { online_only: true } : quorum > 0 && { quorum: weighed(quorum), quorum_met: poll.stands }),
     questions,
     ...(groups.length > 0 && { groups }),
     ...(job.moves?.length > 0 && { close_moves: movesOf(job).map(({ atMs, fromMs, toMs }) => ({ at: timeOf(atMs), from: timeOf(fromMs), to: timeOf(toMs) })) }),

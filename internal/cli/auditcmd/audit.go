@@ -28,7 +28,7 @@ import (
 
 func AuditCommand() *cobra.Command {
 	var quick, counted, unlock bool
-	var receiptPath string
+	var receiptPath, paperPath string
 	cmd := &cobra.Command{
 		Use:   "audit POLL|ARCHIVE|log",
 		Short: "Check everything about a finished poll, live or from an archive",
@@ -48,6 +48,7 @@ members or keepers that signed for the missing ballots.`,
 	// catch a false sum (journal/what-a-check-establishes.md). Turn it on for a first look, or on a slow link.
 	cmd.Flags().BoolVar(&quick, "quick", false, "take the sums on trust, and fetch no dealings or ballots")
 	cmd.Flags().StringVar(&receiptPath, "receipt", "", "also check that the ballot of this receipt `file` was counted")
+	cmd.Flags().StringVar(&paperPath, "paper", "", "also check this signed `file` of paper ballots")
 	// Shows spare voter numbers that were used; there is no gain to measure. Off, because the list is as long as
 	// the turnout. Turn it on to compare with the roll (journal/rolls.md).
 	cmd.Flags().BoolVar(&counted, "counted", false, "also list the voter numbers that were counted")
@@ -58,8 +59,8 @@ members or keepers that signed for the missing ballots.`,
 		if args[0] == "log" {
 			return auditLog(ctx, s)
 		}
-		if quick && (counted || receiptPath != "") {
-			return command.Usagef("--receipt and --counted need the ballots, which --quick leaves out")
+		if quick && (counted || receiptPath+paperPath != "") {
+			return command.Usagef("--receipt, --paper and --counted need the ballots, which --quick leaves out")
 		}
 		report, clear := s.Progress("Verifying ballots")
 		options := Options(s, report)
@@ -74,6 +75,11 @@ members or keepers that signed for the missing ballots.`,
 		if receiptPath != "" {
 			options.Receipt, err = command.LoadReceipt(receiptPath)
 			if err != nil {
+				return err
+			}
+		}
+		if paperPath != "" {
+			if _, options.Paper, err = command.LoadPaper(paperPath); err != nil {
 				return err
 			}
 		}
@@ -214,6 +220,8 @@ func (v auditView) WriteText(w io.Writer) {
 	switch {
 	case v.Verdict != audit.OK:
 		fmt.Fprintf(w, "T%s.\n", strings.TrimPrefix(unproven(v.Report), "t"))
+	case v.Established && v.Job.Spec().GetPaper():
+		fmt.Fprintln(w, "The poll passes. Its online figures are established: they are the sum of the acknowledged ballots. It takes paper too, so they decide nothing alone.")
 	case v.Established:
 		fmt.Fprintln(w, "The poll passes. Its result is established: it is the sum of the acknowledged ballots.")
 	case v.Locked:

@@ -8,6 +8,7 @@ import (
 	"os"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/client/election"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -52,4 +53,17 @@ func LoadReceipt(path string) (*api.Receipt, error) {
 		return nil, fmt.Errorf("%s is not a receipt: %w", path, err)
 	}
 	return receipt, nil
+}
+
+// LoadPaper returns a return of paper ballots, and its file.
+func LoadPaper(path string) ([]byte, *api.Paper, error) {
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	paper, err := election.ParsePaper(file)
+	if err != nil {
+		return nil, nil, Usagef("%s: %w", path, err)
+	}
+	return file, paper, nil
 }

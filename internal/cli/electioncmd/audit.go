@@ -74,11 +74,13 @@ func (v exportView) WriteText(w io.Writer) {
 
 func auditCommand() *cobra.Command {
 	var quick, unlock bool
+	var paperPath string
 	cmd := &cobra.Command{
 		Use:   "audit ELECTION|FOLDER",
 		Short: "Audit every contest, live or from a folder of archives",
 		Long: `Do "quorumglass audit" for every contest. It also checks that the polls are one whole
-election, and that no voter number was counted in two contests that share no member.
+election, and that no voter number was counted in two contests that share no member. With a
+return of paper ballots, it checks that nobody counts both ways.
 
 It exits with 0 if all holds, 6 if it finds a fault, and 4 if it lacks something.`,
 		Args: cobra.ExactArgs(1),
@@ -86,16 +88,24 @@ It exits with 0 if all holds, 6 if it finds a fault, and 4 if it lacks something
 	// These are as for a poll's audit, and are off for the same reasons.
 	cmd.Flags().BoolVar(&quick, "quick", false, "take the sums on trust, and fetch no dealings or ballots")
 	cmd.Flags().BoolVar(&unlock, "unlock", false, "open locked results with their organiser's --key")
+	cmd.Flags().StringVar(&paperPath, "paper", "", paperHelp+" (default the one in the folder)")
+	cmd.MarkFlagsMutuallyExclusive("quick", "paper")
 	return command.User(cmd, func(ctx context.Context, s *command.Session, args []string) (err error) {
 		targets, err := targetsIn(ctx, s, args[0])
 		if err != nil {
 			return err
 		}
+		var paper paperReturn
+		if !quick {
+			if paper, err = loadPaper(paperPath, args[0]); err != nil {
+				return err
+			}
+		}
 		reports, err := auditAll(ctx, s, targets, quick, unlock)
 		if err != nil {
 			return err
 		}
-		v, failure := judge(reports, quick)
+		v, failure := judge(reports, quick, paper.Paper)
 		return cmp.Or(s.Print(v), failure)
 	})
 }
@@ -152,12 +162,14 @@ type auditView struct {
 	// Findings are of the election as a whole.
 	Findings []string       `json:"findings"`
 	Contests []command.View `json:"contests"`
+	// Paper is "checked" or "unchecked", if the election takes it. Established is then only of the online figures.
+	Paper string `json:"paper,omitempty"`
 
 	election *election.Election
 }
 
 // judge returns an error unless the verdict is OK.
-func judge(reports []*audit.Report, quick bool) (v auditView, _ error) {
+func judge(reports []*audit.Report, quick bool, paper *api.Paper) (v auditView, _ error) {
 	var faults, lacks []error
 	var e *election.Election
 	for _, report := range reports {
@@ -200,6 +212,19 @@ func judge(reports []*audit.Report, quick bool) (v auditView, _ error) {
 		for _, err := range e.CountedTwice(counted) {
 			find(err)
 		}
+		if e.TakesPaper() {
+			v.Paper = "unchecked"
+		}
+		if paper != nil && len(lacks) == 0 { // or some who voted may be unknown
+			online := election.Online{}
+			for _, serials := range counted {
+				online.Add(serials)
+			}
+			if err := e.CheckPaper(paper, online); err != nil {
+				find(fmt.Errorf("%s: %w", audit.WrongPaper, err))
+			}
+			v.Paper = "checked"
+		}
 	}
 	if v.Verdict = audit.OK; len(faults) > 0 {
 		v.Verdict = audit.Faulty
@@ -219,6 +244,10 @@ func (v auditView) WriteText(w io.Writer) {
 		fmt.Fprintf(w, "Of the whole election: %s.\n", finding)
 	}
 	switch {
+	case v.Established && v.Paper == "checked":
+		fmt.Fprintln(w, "The election passes. Its online figures are established, and nobody who was struck off voted online. The paper totals are the registrar's word.")
+	case v.Established && v.Paper != "":
+		fmt.Fprintln(w, "The election's online figures are established. It takes paper too, which was not checked: give --paper.")
 	case v.Established:
 		fmt.Fprintf(w, "The election passes. The result of each of its %s is established.\n", display.Count(len(v.Polls), "contest"))
 	case v.Verdict == audit.OK:

@@ -25,6 +25,7 @@ import (
 
 func certificateCommand() *cobra.Command {
 	var unlock bool
+	var paperPath string
 	cmd := &cobra.Command{
 		Use:   "certificate FOLDER|ARCHIVE",
 		Short: "Audit an election's archives, and print one page for signing",
@@ -38,6 +39,7 @@ The roll's digest and the results are read from the network, and must match the 
 	}
 	// As for an audit, and off for the same reason.
 	cmd.Flags().BoolVar(&unlock, "unlock", false, "open locked results with their organiser's --key")
+	cmd.Flags().StringVar(&paperPath, "paper", "", paperHelp+" (default the one in the folder)")
 	return command.User(cmd, func(ctx context.Context, s *command.Session, args []string) error {
 		if _, notANumber := command.ParsePoll(args[0]); notANumber == nil {
 			return command.WithHint(command.Usagef("a certificate has the digests of saved archives, and %s is a number", args[0]),
@@ -50,6 +52,10 @@ The roll's digest and the results are read from the network, and must match the 
 				return err
 			}
 		}
+		paper, err := loadPaper(paperPath, args[0])
+		if err != nil {
+			return err
+		}
 		var digests []string
 		for _, path := range paths { // before the audit, which then fails if one is damaged meanwhile
 			digests = append(digests, backup.SHA256(path))
@@ -58,8 +64,18 @@ The roll's digest and the results are read from the network, and must match the 
 		if err != nil {
 			return err
 		}
-		page, failure := verdictOn(reports, isOnePoll)
-		if err := certify(ctx, s, &page, reports, digests); err != nil {
+		takesPaper := slices.ContainsFunc(reports, func(r *audit.Report) bool { return r.Job.Spec().GetPaper() })
+		if (takesPaper && paper.Paper == nil) || (isOnePoll && paper.Paper != nil) {
+			return command.WithHint(command.Usagef("where paper is taken, a certificate needs the whole election's folder, and its return of paper ballots"),
+				`"election paper" signs that, even if no paper came`)
+		}
+		page, failure := verdictOn(reports, isOnePoll, paper.Paper)
+		if paper.Paper != nil && failure != nil { // so no winner is named by a return that may be false
+			return failure
+		} else if paper.Paper != nil {
+			page.Paper = resultview.CertifyPaper(paper.file, paper.Paper)
+		}
+		if err := certify(ctx, s, &page, reports, digests, paper.Paper); err != nil {
 			return cmp.Or(failure, err)
 		}
 		return cmp.Or(s.Print(page), failure)
@@ -67,13 +83,13 @@ The roll's digest and the results are read from the network, and must match the 
 }
 
 // verdictOn returns a certificate with its title, its verdict, and each contest's title and number.
-func verdictOn(reports []*audit.Report, isOnePoll bool) (page resultview.Certificate, failure error) {
+func verdictOn(reports []*audit.Report, isOnePoll bool, paper *api.Paper) (page resultview.Certificate, failure error) {
 	if first := reports[0]; isOnePoll {
 		page.Title, page.Verdict, failure = first.Job.Spec().GetTitle(), first.Verdict, auditcmd.Failure(first)
 		page.Contests = []resultview.Certified{{Poll: first.Job.GetId(), Title: page.Title}}
 	} else {
 		var whole auditView
-		whole, failure = judge(reports, false)
+		whole, failure = judge(reports, false, paper)
 		page.Title, page.Verdict = whole.Title, whole.Verdict
 		for _, contest := range cmp.Or(whole.election, new(election.Election)).Contests {
 			page.Contests = append(page.Contests, resultview.Certified{Poll: contest.Job.GetId(), Title: contest.Title})
@@ -91,7 +107,7 @@ func verdictOn(reports []*audit.Report, isOnePoll bool) (page resultview.Certifi
 }
 
 // certify fills in the rest. The digests are those of the reports' archives.
-func certify(ctx context.Context, s *command.Session, page *resultview.Certificate, reports []*audit.Report, digests []string) error {
+func certify(ctx context.Context, s *command.Session, page *resultview.Certificate, reports []*audit.Report, digests []string, paper *api.Paper) error {
 	c, err := s.Connect()
 	if err != nil {
 		return err
@@ -104,7 +120,7 @@ func certify(ctx context.Context, s *command.Session, page *resultview.Certifica
 			line.Outcome = []string{"There is no archive of it."}
 			continue
 		}
-		if *line, err = lineOf(ctx, s, c, reports[at]); err != nil {
+		if *line, err = lineOf(ctx, s, c, reports[at], paper); err != nil {
 			return fmt.Errorf("poll %d: %w", reports[at].Job.Id, err)
 		}
 		job := reports[at].Job
@@ -123,7 +139,7 @@ func certify(ctx context.Context, s *command.Session, page *resultview.Certifica
 	return err
 }
 
-func lineOf(ctx context.Context, s *command.Session, c *client.Client, report *audit.Report) (resultview.Certified, error) {
+func lineOf(ctx context.Context, s *command.Session, c *client.Client, report *audit.Report, paper *api.Paper) (resultview.Certified, error) {
 	job := report.Job
 	if job.Stage == api.Stage_STAGE_FAILED {
 		shown := resultview.Summarize(job)
@@ -138,6 +154,11 @@ func lineOf(ctx context.Context, s *command.Session, c *client.Client, report *a
 	}
 	if result.Job.GetFinal().GetTimeMs() != job.GetFinal().GetTimeMs() || (report.Established && !slices.Equal(result.Counts, report.Counts)) {
 		return resultview.Certified{}, command.CheckError{Err: errors.New("the network's result is not that of the archive")}
+	}
+	if paper != nil {
+		if result, err = result.WithPaper(ctx, paper); err != nil {
+			return resultview.Certified{}, err
+		}
 	}
 	return resultview.Certify(result), nil
 }

@@ -21,7 +21,7 @@ import (
 
 func Command() *cobra.Command {
 	cmd := command.Group("election", "Run several contests on one roll, with one link for each member", append(pollcmd.ElectionCommands(),
-		showCommand(), extendCommand(), closeCommand(), cancelCommand(), resultsCommand(), releaseCommand(), exportCommand(), auditCommand(), certificateCommand())...)
+		showCommand(), extendCommand(), closeCommand(), cancelCommand(), strikeCommand(), paperCommand(), resultsCommand(), releaseCommand(), exportCommand(), auditCommand(), certificateCommand())...)
 	cmd.Long = cmd.Short + ".\n\nAn ELECTION is named by the number of any of its polls."
 	return cmd
 }

@@ -17,6 +17,7 @@ import (
 
 func resultsCommand() *cobra.Command {
 	var wait, asCSV, asHTML bool
+	var paperPath string
 	cmd := &cobra.Command{
 		Use:   "results ELECTION",
 		Short: "Check and print every contest's result",
@@ -28,12 +29,25 @@ none, it prints the others and says why, and then exits as it would for one of t
 	cmd.Flags().BoolVar(&asCSV, "csv", false, "print CSV")
 	cmd.Flags().BoolVar(&asHTML, "html", false, "print a report, as HTML for printing")
 	cmd.MarkFlagsMutuallyExclusive("csv", "html")
+	cmd.Flags().StringVar(&paperPath, "paper", "", "add "+paperHelp)
 	return onElection(cmd, func(ctx context.Context, r run) error {
+		paper, err := loadPaper(paperPath, "")
+		if paper.Paper != nil {
+			err = paper.check(ctx, r)
+		}
+		if err != nil {
+			return err
+		}
 		results := make([]*observing.Result, len(r.Contests))
 		failure := election.EachPoll(ctx, r.Contests, election.AtOnce, func(ctx context.Context, i int, job *api.Job) (err error) {
 			results[i], err = pollcmd.ReadResult(ctx, r.Session, r.client, job.Id, wait)
 			return err
 		})
+		if paper.Paper != nil {
+			if err := election.AddPaper(ctx, results, paper.Paper); err != nil {
+				return err
+			}
+		}
 		v := resultview.NewElectionResult(r.Election, results, failure)
 		switch {
 		case asHTML:

@@ -31,6 +31,9 @@ func (f *electionFile) addFlags(flags *pflag.FlagSet) {
 			flags.AddFlag(flag)
 		}
 	})
+	// Lets members vote on paper too. Off, because nobody then wins until the paper is added, and those totals are not proved.
+	// Turn it on if some members have no way to vote online (journal/paper.md).
+	flags.BoolVar(&f.Paper, "paper", false, `take paper ballots too, which "election paper" adds after the close`)
 }
 
 func (f *electionFile) load(path string, flags *pflag.FlagSet) (*plan.Election, error) {

@@ -105,6 +105,9 @@ func WarnBesideFile(v resultview.Result, s *command.Session) {
 	if v.Unproved {
 		s.Warn("the proofs have outlived the network's retention, so these figures are only the signed log's word")
 	}
+	if note := v.PaperNote(); note != "" {
+		fmt.Fprintln(s.Notes, note)
+	}
 	if v.QuorumMet != nil && !*v.QuorumMet {
 		fmt.Fprintln(s.Notes, strings.TrimSpace(v.QuorumNote()))
 	}

@@ -109,6 +109,9 @@ func certificate(w http.ResponseWriter, r call) error {
 	page := resultview.Certificate{
 		Title: of.Title, Organiser: of.Plan.Organiser, Network: of.Network, Roll: of.Seal, Closed: of.Closed, Verdict: of.Archive.Audit, Finding: of.Archive.Finding,
 	}
+	if of.Paper != nil {
+		page.Paper = resultview.CertifyPaper(of.PaperFile, of.Paper)
+	}
 	if page.Contests, err = linesOf(r.desk, of.Contests); err != nil {
 		return err
 	}

@@ -21,6 +21,7 @@ func (c *Console) routes() []route {
 		c.voterRoutes(),
 		c.meetingRoutes(),
 		c.electionRoutes(),
+		c.paperRoutes(),
 		c.proxyRoutes(),
 		c.updateRoutes(),
 		c.presentationRoutes(),

@@ -113,7 +113,7 @@ func leftOut(requests []election.Request, whole Electorate, columns []string) (w
 
 func (c Contest) request(whole Electorate, columns []string, now time.Time, in *api.Election) (r election.Request, err error) {
 	p, breakdowns := c.Poll, whole.Roll.Breakdowns
-	p.Spare, p.Unweighted, p.now = c.Spare, c.WeightColumn == roll.None, now
+	p.Spare, p.Unweighted, p.now, p.Paper = c.Spare, c.WeightColumn == roll.None, now, false
 	if c.WeightColumn != "" && !p.Unweighted {
 		return r, errors.New("a contest takes its weights from the roll, so its weight-column can only be none")
 	}
@@ -132,6 +132,7 @@ func (c Contest) request(whole Electorate, columns []string, now time.Time, in *
 	if r.Spec, err = p.specOn(own, used); err != nil {
 		return r, err
 	}
+	r.Spec.Paper = c.Poll.Paper
 	if r.Voters, r.Details = own.Crowds.Size(), p.detailsIn(r.Spec, in); limits != nil {
 		r.Spec.Electorate = &api.Electorate{Limits: limits, Size: r.Voters.Voters}
 	}

@@ -25,7 +25,7 @@ func (p Poll) Election() *Election {
 		own.Organiser, own.Contact, own.Shuffle, own.Unlisted = p.Organiser, p.Contact, p.Shuffle, p.Unlisted
 		own.Closes, own.Schedule, own.Changes, own.TieBreak, own.Locked = p.Closes, p.Schedule, p.Changes, p.TieBreak, p.Locked
 		own.Committee, own.Threshold, own.KeyWindow, own.DecryptWindow = p.Committee, p.Threshold, p.KeyWindow, p.DecryptWindow
-		own.GroupMinimum, own.CellMinimum, own.VotesMayShow = p.GroupMinimum, p.CellMinimum, p.VotesMayShow
+		own.GroupMinimum, own.CellMinimum, own.VotesMayShow, own.Paper = p.GroupMinimum, p.CellMinimum, p.VotesMayShow, p.Paper
 		own.Language, own.Logo, own.Translations = p.Language, p.Logo, joined(p.Translations, own.Translations)
 		own.Quorum, own.MinBallots = cmp.Or(strings.TrimSpace(own.Quorum), p.Quorum), cmp.Or(own.MinBallots, p.MinBallots)
 		if own.Unweighted || p.Unweighted {

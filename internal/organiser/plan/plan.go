@@ -57,6 +57,8 @@ type Poll struct {
 	TieBreak string `yaml:"tie-break,omitempty" json:"tie_break,omitempty"`
 	// Locked keeps the result for the organiser, until they release it.
 	Locked bool `yaml:"locked,omitempty" json:"locked,omitempty"`
+	// Paper, which only an election can have, leaves its winners open until paper ballots have been added.
+	Paper bool `yaml:"paper,omitempty" json:"paper,omitempty"`
 	// VotesMayShow admits the weights that [Poll.CheckWeights] refuses.
 	VotesMayShow bool `yaml:"votes-may-show,omitempty" json:"votes_may_show,omitempty"`
 	// Unweighted counts each member of a standing roll once, and Ungrouped gives no results by its groups.
@@ -108,6 +110,8 @@ func (p *Poll) sized(size organising.Size, spare uint32, decimals count.Decimals
 		return nil, err
 	case len(questions) == 0:
 		return nil, errors.New("the poll has no question")
+	case p.Paper:
+		return nil, errors.New("only an election can take paper, but it may have just one contest")
 	case p.TieBreak != "" && !strings.EqualFold(p.TieBreak, ByLot):
 		return nil, fmt.Errorf("the tie-break can only be %s, not %q", ByLot, p.TieBreak)
 	case p.MaxWeight > math.MaxUint64/decimals.One():

@@ -39,6 +39,9 @@ func Terms(spec *api.JobSpec, details *api.Details, voters organising.Size) []Te
 	if spec.Locked() {
 		lock = "Until you release the result"
 	}
+	if spec.GetPaper() {
+		terms = append(terms, Term{"Paper", "Added after the close. It counts for the quorum, but not for the fewest votes that a result needs"})
+	}
 	return append(terms, Term{"Total weight", whole}, Term{"Quorum", quorum}, Term{"Ties", ties}, Term{"Locked", lock})
 }
 

@@ -22,6 +22,8 @@ type Election struct {
 	Outsiders int `json:"outsiders,omitempty"`
 	// Rendered tells the contests' ends that its saved result is of.
 	Rendered string `json:"rendered,omitempty"`
+	// Paper is the SHA-256 of the return of paper ballots that its saved results have, if any.
+	Paper string `json:"paper,omitempty"`
 }
 
 // LaunchFile is an election's journal of payments.

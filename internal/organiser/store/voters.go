@@ -17,17 +17,21 @@ type Voter struct {
 	// they are no longer a member of the standing roll. Nor does it set these.
 	Unread bool `json:"unread,omitempty"`
 	Left   bool `json:"left,omitempty"`
+	// OnPaper says that they were struck off, having sent a paper ballot. Nor does it set that.
+	OnPaper bool `json:"on_paper,omitempty"`
 	// Holds has the members whose proxies they hold.
 	Holds []Member `json:"holds,omitempty"`
 	// Message is the latest that was meant for their present link.
 	Message Delivery `json:"message,omitzero"`
 }
 
-// HasVoted is "yes", "no" or "unknown".
+// HasVoted is "yes", "on paper", "no" or "unknown".
 func (v Voter) HasVoted() string {
 	switch {
 	case v.Voted:
 		return "yes"
+	case v.OnPaper:
+		return "on paper"
 	case v.Revoked, v.Unread:
 		return "unknown"
 	}

@@ -20,8 +20,8 @@ func isPick(q *api.Question) bool {
 	return q.GetKind() == api.Question_KIND_UNSPECIFIED || q.GetKind() == api.Question_KIND_MOTION
 }
 
-// mayBeBlank reports whether a ballot can leave a question unanswered.
-func mayBeBlank(q *api.Question) bool {
+// MayBeBlank reports whether a ballot can leave a question unanswered.
+func MayBeBlank(q *api.Question) bool {
 	needsOne := func(c *api.Question_Category) bool { return c.GetMin() > 0 }
 	return q.GetOptional() || (isPick(q) && q.GetMin() == 0 && !slices.ContainsFunc(q.GetCategories(), needsOne))
 }
@@ -35,7 +35,7 @@ func checkConditions(spec *api.JobSpec, conditions []*api.Condition) error {
 		switch earlier := spec.Questions[c.Earlier]; {
 		case last != nil && cmp.Or(cmp.Compare(last.Question, c.Question), cmp.Compare(last.Earlier, c.Earlier)) >= 0:
 			return invalid("the conditions are not by rising question and earlier question")
-		case !mayBeBlank(spec.Questions[c.Question]):
+		case !MayBeBlank(spec.Questions[c.Question]):
 			return invalid("question %d can be skipped, so it must be optional", c.Question+1)
 		case !isPick(earlier):
 			return invalid("question %d depends on question %d, which must then be a pick or a motion", c.Question+1, c.Earlier+1)

@@ -13,7 +13,7 @@ const LatestVersion = 4
 // VersionFor returns the version that a request must name.
 func VersionFor(spec *api.JobSpec) uint32 {
 	hasBase := func(q *api.Question) bool { return q.GetBase() != nil }
-	if spec.GetElectorate() != nil || slices.ContainsFunc(spec.GetQuestions(), hasBase) {
+	if spec.GetElectorate() != nil || spec.GetPaper() || slices.ContainsFunc(spec.GetQuestions(), hasBase) {
 		return LatestVersion
 	}
 	return Version

@@ -70,9 +70,14 @@ func QuorumMet(job *api.Job) bool {
 }
 
 // Decide returns everyone's results from what a complete job opened, and what each question decides by them.
+// If the job takes paper, they decide nothing: see [DecideWithPaper].
 func Decide(ctx context.Context, job *api.Job, opened Opened) ([]outcome.Question, []Decision, error) {
 	everyones := opened.Counts[:len(opened.Counts)/(1+len(job.Spec().GroupNames()))]
-	return decideAll(ctx, job, everyones, opened.Precincts, job.GetFinal().GetTurnout().GetWeight())
+	results, decisions, err := decideAll(ctx, job, everyones, opened.Precincts, job.GetFinal().GetTurnout().GetWeight())
+	if job.Spec().GetPaper() {
+		clear(decisions)
+	}
+	return results, decisions, err
 }
 
 func decideAll(ctx context.Context, job *api.Job, counts []uint64, precincts [][]Preferences, weight uint64) ([]outcome.Question, []Decision, error) {

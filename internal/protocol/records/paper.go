@@ -4,18 +4,23 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/crypto/outcome"
 	"github.com/quorumglass/quorumglass/internal/crypto/signature"
 )
 
-// TakesPaper reports whether all of a poll's questions are picks or motions, whose totals can be counted by hand and added.
-func TakesPaper(spec *api.JobSpec) bool {
-	return spec.GetVersion() != 0 && !slices.ContainsFunc(spec.Questions, func(q *api.Question) bool { return !isPick(q) })
+// checkTakesPaper refuses paper unless all of a poll's totals can be counted by hand and added.
+func checkTakesPaper(spec *api.JobSpec) error {
+	if other := slices.IndexFunc(spec.Questions, func(q *api.Question) bool { return !isPick(q) }); spec.Paper && other >= 0 {
+		return invalid("question %d cannot take paper, since only the totals of picks and motions can be added", other+1)
+	}
+	return nil
 }
 
 func paperMessage(paper *api.Paper) []byte {
@@ -41,52 +46,81 @@ func CheckPaper(job *api.Job, paper *api.Paper, hasVoted func(serial uint32) boo
 		return nil, api.Refuse(api.Reason_REASON_NOT_FOUND, "the return has no paper ballots of poll %d", job.Id)
 	case !risesBy(paper.Contests, (*api.Paper_Contest).GetJob) || !risesBy(paper.StruckOff, (*api.Paper_Voter).GetSerial):
 		return nil, invalid("the return has a poll or a voter twice, or out of order")
-	case job.Stage != api.Stage_STAGE_COMPLETE || !TakesPaper(spec):
-		return nil, invalid("paper can be added only to a complete poll of picks and motions")
+	case job.Stage != api.Stage_STAGE_COMPLETE || !spec.GetPaper():
+		return nil, invalid("paper can be added only to a complete poll that was launched to take it")
 	}
-	voters, weight, err := struckOff(job, paper.StruckOff, hasVoted)
-	contest := paper.Contests[at]
-	switch online := job.Final.GetTurnout().GetBallots(); {
-	case err != nil:
+	if err := checkStruckOff(job, paper.StruckOff, hasVoted); err != nil {
 		return nil, err
+	}
+	weights, contest := weightsIn(spec, paper.StruckOff), paper.Contests[at]
+	voters, weight := uint32(len(weights)), count.Format(contest.Weight, count.Decimals(spec.WeightDecimals))
+	switch online := job.Final.GetTurnout().GetBallots(); {
 	case voters > job.Voters()-min(online, job.Voters()):
 		return nil, invalid("%d are struck off and %d voted online, yet poll %d has only %d voters", voters, online, job.Id, job.Voters())
-	case contest.Ballots > voters || contest.Weight > min(weight, spec.MaxWeight):
-		return nil, invalid("poll %d has %d papers of weight %d, from only %d voters of weight %d", job.Id, contest.Ballots, contest.Weight, voters, weight)
-	case contest.Weight < uint64(contest.Ballots) || contest.Weight-uint64(contest.Ballots) > weight-uint64(voters) || (contest.Ballots == 0 && contest.Weight > 0):
-		return nil, invalid("%d papers of poll %d cannot weigh %d", contest.Ballots, job.Id, contest.Weight)
+	case contest.Ballots > voters:
+		return nil, invalid("poll %d has %d papers, from only %d voters", job.Id, contest.Ballots, voters)
+	case contest.Weight < sumOf(weights[:contest.Ballots]) || contest.Weight > min(sumOf(weights[voters-contest.Ballots:]), spec.MaxWeight):
+		return nil, invalid("%d papers of poll %d cannot weigh %s, given the weights of those who are struck off", contest.Ballots, job.Id, weight)
 	case len(contest.Questions) != len(spec.Questions):
 		return nil, invalid("the return needs totals for each question of poll %d", job.Id)
 	}
 	for i, totals := range contest.Questions {
 		if !couldGive(spec.Questions[i], totals, contest.Weight) {
-			return nil, invalid("papers of weight %d cannot give these totals for question %d of poll %d", contest.Weight, i+1, job.Id)
+			return nil, invalid("papers of weight %s cannot give these totals for question %d of poll %d, in which each picks from %d to %d options",
+				weight, i+1, job.Id, spec.Questions[i].Min, spec.Questions[i].Max)
 		}
 	}
 	return contest, nil
 }
 
-// struckOff adds up those of a job's electorate. All are looked for among its rows, since their cells are only the registrar's word.
-func struckOff(job *api.Job, all []*api.Paper_Voter, hasVoted func(serial uint32) bool) (voters uint32, weight uint64, err error) {
-	spec := job.Spec()
+// checkStruckOff looks for all of them among a job's rows, since their cells are only the registrar's word.
+func checkStruckOff(job *api.Job, all []*api.Paper_Voter, hasVoted func(serial uint32) bool) error {
 	for _, voter := range all {
 		switch {
 		case voter.GetSerial() >= job.RollSize() || voter.GetWeight() == 0:
-			return 0, 0, invalid("voter number %d is struck off, and is not on the roll or has no weight", voter.GetSerial())
+			return invalid("voter number %d is struck off, and is not on the roll or has no weight", voter.GetSerial())
 		case hasVoted(voter.Serial):
-			return 0, 0, api.Refuse(api.Reason_REASON_ALREADY_VOTED, "voter number %d is struck off, and voted online in poll %d", voter.Serial, job.Id)
-		case !InElectorate(spec, voter.Cell):
-		case spec.Unweighted:
-			voters, weight = voters+1, weight+1
-		default:
-			voters, weight = voters+1, weight+min(voter.Weight, spec.MaxWeight)
+			return api.Refuse(api.Reason_REASON_ALREADY_VOTED, "voter number %d is struck off, and voted online in poll %d", voter.Serial, job.Id)
 		}
 	}
-	return voters, weight, nil
+	return nil
+}
+
+// StruckOffIn adds up those whom a poll admits.
+func StruckOffIn(spec *api.JobSpec, all []*api.Paper_Voter) (voters uint32, weight uint64) {
+	weights := weightsIn(spec, all)
+	return uint32(len(weights)), sumOf(weights)
+}
+
+// weightsIn returns, in rising order, the weights that a poll would have given those whom it admits.
+func weightsIn(spec *api.JobSpec, all []*api.Paper_Voter) (weights []uint64) {
+	admits := map[uint32]bool{}
+	for _, voter := range all {
+		if _, ok := admits[voter.Cell]; !ok {
+			admits[voter.Cell] = InElectorate(spec, voter.Cell)
+		}
+		switch {
+		case !admits[voter.Cell]:
+		case spec.Unweighted:
+			weights = append(weights, 1)
+		default:
+			weights = append(weights, min(voter.Weight, spec.MaxWeight))
+		}
+	}
+	slices.Sort(weights)
+	return weights
+}
+
+// sumOf stops far above any poll's weight, and below an overflow.
+func sumOf(weights []uint64) (total uint64) {
+	for _, weight := range weights {
+		total = min(total+weight, math.MaxInt64)
+	}
+	return total
 }
 
 func couldGive(q *api.Question, totals *api.Paper_Totals, weight uint64) bool {
-	if len(totals.GetOptions()) != len(q.Options) || totals.GetBlank() > weight || (totals.GetBlank() > 0 && !mayBeBlank(q)) {
+	if len(totals.GetOptions()) != len(q.Options) || totals.GetBlank() > weight || (totals.GetBlank() > 0 && !MayBeBlank(q)) {
 		return false
 	}
 	answered, picks := weight-totals.GetBlank(), uint64(0)
@@ -101,17 +135,25 @@ func couldGive(q *api.Question, totals *api.Paper_Totals, weight uint64) bool {
 // DecideWithPaper is [Decide] for the online and the paper ballots together, given a part that [CheckPaper] has returned.
 // The quorum and any base go by both. Nothing proves the paper's totals, and so nothing proves these.
 func DecideWithPaper(ctx context.Context, job *api.Job, opened Opened, paper *api.Paper_Contest) ([]outcome.Question, []Decision, error) {
-	counts, rest := []uint64{}, opened.Counts
-	for i, q := range job.Spec().GetQuestions() {
-		totals := paper.Questions[i]
-		own := totals.Options
-		if q.Optional { // its last counter has the weight that answered
-			own = append(slices.Clip(own), paper.Weight-totals.Blank)
-		}
-		for j, count := range own {
-			counts = append(counts, rest[j]+count)
-		}
-		rest = rest[len(own):]
+	counts := paperCounts(job.Spec(), paper)
+	for i := range counts {
+		counts[i] += opened.Counts[i]
 	}
 	return decideAll(ctx, job, counts, nil, job.GetFinal().GetTurnout().GetWeight()+paper.Weight)
+}
+
+// ReadPaper returns the results of such a part by itself.
+func ReadPaper(spec *api.JobSpec, paper *api.Paper_Contest) ([]outcome.Question, error) {
+	results, err := outcome.Read(Questions(spec), paperCounts(spec, paper), paper.Weight)
+	return results, Refusal(err)
+}
+
+// paperCounts lays the totals out as a ballot's counters.
+func paperCounts(spec *api.JobSpec, paper *api.Paper_Contest) (counts []uint64) {
+	for i, q := range spec.Questions {
+		if counts = append(counts, paper.Questions[i].Options...); q.Optional { // its last counter has the weight that answered
+			counts = append(counts, paper.Weight-paper.Questions[i].Blank)
+		}
+	}
+	return counts
 }

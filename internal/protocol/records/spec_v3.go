@@ -35,7 +35,7 @@ func cryptoSpecV3(profile bfv.Profile, id uint64, spec *api.JobSpec) (*bfv.Spec,
 	if err := policy.Check(); err != nil {
 		return nil, invalid("%v", err)
 	}
-	if err := cmp.Or(checkLabels(spec), checkElectorate(spec), checkDecisions(spec), checkTexts(spec), checkGateways(spec.Gateways, genesis.CheckGateways)); err != nil {
+	if err := cmp.Or(checkLabels(spec), checkElectorate(spec), checkTakesPaper(spec), checkDecisions(spec), checkTexts(spec), checkGateways(spec.Gateways, genesis.CheckGateways)); err != nil {
 		return nil, err
 	}
 	plain := bfv.Spec{

@@ -52,6 +52,7 @@ export function contestPlans({ title, description = "", contests, ...shared }, m
   if (utf8(description).length > longestDescription || /\p{Cc}/u.test(description.replaceAll("\n", ""))) throw new RangeError(`an election's description is plain text of at most ${longestDescription} bytes`);
   if (!(contests?.length > 0 && contests.length <= mostContests)) throw new RangeError(`an election has from 1 to ${mostContests} contests`);
   if (contests.some((contest) => !contest.title) || new Set(contests.map((contest) => contest.title)).size < contests.length) throw new RangeError("each contest needs a title of its own");
+  if (contests.some((contest) => "paper" in contest)) throw new RangeError("a member votes online or on paper in the whole election, so give paper to that");
   const listed = contests.map((contest) => ({ title: contest.title, limits: limitsOf(breakdowns, contest.for ?? {}) }));
   const election = { nonce, title, description, contests: listed };
   const cells = members.map((member) => cellIn(breakdowns, member));

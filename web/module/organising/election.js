@@ -7,6 +7,7 @@ import { closesMsOf, meetsLimits, nameOf } from "../records.js";
 import { checked, Refusal } from "../refusal.js";
 import { checkEarlyClose, closeNow, extend, noticeMs } from "./closing.js";
 import { inContest } from "./contests.js";
+import { checkPaper, endedOf, withPaper } from "./paper.js";
 import { listingFrom, statusOf, watch } from "./progress.js";
 
 /** @import { Retrying } from "../quorumglass.js" */
@@ -167,6 +168,15 @@ export class LaunchedElection {
       if (!id) return { title, failure: "NotLaunched" };
       return this.#organiser.wait(id, options).then((result) => ({ title, result }), (error) => (error.reason === "PollFailed" ? { title, failure: error.failure } : Promise.reject(error)));
     });
+  }
+
+  /** @type {(text: string, options?: Retrying) => ReturnType<LaunchedElection["wait"]>} */
+  async withPaper(text, options) {
+    const paper = JSON.parse(text);
+    if (!Array.isArray(paper?.contests)) throw new TypeError("this is not a return of paper ballots");
+    const records = await each(this.#contests, async ({ id }) => (id ? recordOf(this.#writer, id, "STAGE_FAILED", options) : undefined));
+    checkPaper(paper, await endedOf(this.#writer, records, options));
+    return each([...(await this.wait(options)).entries()], async ([place, ended]) => ("result" in ended ? { ...ended, result: await withPaper(records[place], ended.result, paper) } : ended));
   }
 
   /** @param {Retrying} [options] */

@@ -10,15 +10,16 @@ import { Refusal } from "../refusal.js";
 import { Admitted } from "./admitted.js";
 import { defaultLatestClose } from "./closing.js";
 import { admittedBy, cellIn, contestPlans, inContest, newElectionNonce, openJournal, payForContests } from "./contests.js";
-import { each, guardOfMove, openingOf } from "./election.js";
+import { each, findElection, guardOfMove, openingOf } from "./election.js";
 import { createInLine } from "./line.js";
 import { placesOf } from "./members.js";
+import { endedOf, signPaper } from "./paper.js";
 import { withdrawn } from "./rollbook.js";
 import { fits, minBallotsOf, standingSpareOf } from "./room.js";
 import { checkCrowds, linksOf, sizeOf } from "./voters.js";
 
 /** @import { Retrying } from "../quorumglass.js" */
-/** @import { ElectionPlan, ElectionQuote, Giver, Launching, Members, Organiser, RollPlan, Terms } from "../organiser.js" */
+/** @import { ElectionPlan, ElectionQuote, Giver, Launching, Members, Organiser, Paper, RollPlan, Terms } from "../organiser.js" */
 /** @import { Roll } from "../net/rolls.js" */
 /** @import { OpenPoll } from "./progress.js" */
 /**
@@ -258,6 +259,42 @@ export class StandingRoll {
       }, save);
       return { polls };
     }, options);
+  }
+
+  /** Also gives what would keep a place from being struck off. @param {number} election @param {Retrying} [options] */
+  async #forPaper(election, options) {
+    const records = (await findElection(this.#desk.writer, election, options))?.records;
+    if (Number(records?.find(Boolean)?.requested.spec.roll) !== this.id) throw new Refusal("NotFound", `poll ${election} is not part of an election of this roll`);
+    const ended = await endedOf(this.#desk.writer, records ?? [], options);
+    const { generations, raisedAt } = await this.#desk.book.following(async (roll) => roll, options);
+    const atClose = (/** @type {"size" | "revision"} */ field) => Math.min(...ended.contests.map(({ final }) => Number(final.roll[field] ?? 0)));
+    const [size, revision] = [atClose("size"), atClose("revision")];
+    /** @param {number} place */
+    const refusalOf = (place) => {
+      const serial = this.numberOf(place);
+      if (ended.online.has(serial)) return new Refusal("AlreadyVoted", `the member at place ${place} voted online, so their paper must be set aside`);
+      const hadLeft = generations.get(serial) === withdrawn && Number(raisedAt.get(serial)) <= revision;
+      return place >= size || hadLeft ? new Refusal("Ineligible", `place ${place} had no member at the close, so its paper must be set aside`) : undefined;
+    };
+    return { ended, refusalOf };
+  }
+
+  /** @type {(election: number, senders: number[], options?: Retrying) => Promise<{struckOff: number[], setAside: number[]}>} */
+  async sortPaper(election, senders, options) {
+    if (new Set(senders).size < senders.length) throw new RangeError("a place is there twice, and only one of its papers may count");
+    const { refusalOf } = await this.#forPaper(election, options);
+    return { struckOff: senders.filter((place) => !refusalOf(place)), setAside: senders.filter(refusalOf) };
+  }
+
+  /** @type {(election: number, paper: Paper, options?: Retrying) => Promise<string>} */
+  async signPaper(election, { voters, struckOff, counts }, options) {
+    const { ended, refusalOf } = await this.#forPaper(election, options);
+    const struck = struckOff.map((place) => {
+      const refusal = refusalOf(place) ?? (!voters[place] && new RangeError(`the list has no place ${place}`));
+      if (refusal) throw refusal;
+      return { serial: this.numberOf(place), cell: cellIn(this.#roll.breakdowns, voters[place]), weight: String(voters[place].weight ?? 1) };
+    });
+    return signPaper(this.#desk.registrar, struck, counts, ended);
   }
 
   /** Refuses an election of which only a part would be launched, as far as that can be known. @type {(roll: Roll, plans: Record<string, any>[], options?: Retrying) => Promise<void>} */

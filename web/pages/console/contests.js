@@ -169,8 +169,9 @@ export async function contestsTab({ poll: { id, plan, versions }, path }) {
         roll.columns.map((column, c) => button(`add-each-${c}`, "", `Add one for each “${column.name}”`, () => addForEach(column)))),
       h("div.actions", h("a.button.primary", { href: `#/poll/${id}/launch` }, "Next: launch")),
       fit),
-    h("div.stack", settingsCard(plan, changed, roll.weighted && [
-      edit.tick("unweighted", "Count each member once, in every contest", ""),
-      edit.tick("votes_may_show", "Votes may show.", "Needed if the weights are unequal."),
+    h("div.stack", settingsCard(plan, changed, [
+      roll.weighted && edit.tick("unweighted", "Count each member once, in every contest", ""),
+      roll.weighted && edit.tick("votes_may_show", "Votes may show.", "Needed if the weights are unequal."),
+      edit.tick("paper", "Take paper ballots too.", "You add them after the close. It needs every question to be a pick or a motion."),
     ]), languagesCard(plan, path, changed)));
 }

@@ -84,7 +84,7 @@ export async function contestWarnings({ id, stage }) {
 /** @param {Context} context */
 export function electionTurnoutTab({ path, latest }) {
   return live(async () => {
-    const [{ id, stage, voters, voted, groups, messages, progress }, contests] = await Promise.all([latest(), get(`${path}/contests`, undefined)]);
+    const [{ id, stage, plan, voters, voted, groups, messages, progress }, contests] = await Promise.all([latest(), get(`${path}/contests`, undefined)]);
     const open = stage === "open";
     /** @param {Contest} contest */
     const standing = (contest) => {
@@ -97,10 +97,10 @@ export function electionTurnoutTab({ path, latest }) {
       h("li", h("span", quoted(groupLabel(breakdown, group))), h("span.muted", `${number(voted)} of ${number(voters)}`), h("strong", percent(voted, voters)), bar(voted, voters, ".tall"));
     return [
       tiles(
-        ["Turnout", percent(voted, voters), `${number(voted)} of ${count(voters, "member")}, in any contest`],
-        [open ? "Yet to vote" : "Did not vote", number(voters - voted), h("a", { href: `#/poll/${id}/voters/not-voted` }, "See who")],
+        [plan.paper ? "Online turnout" : "Turnout", percent(voted, voters), `${number(voted)} of ${count(voters, "member")}, in any contest`],
+        [plan.paper ? "No online vote" : open ? "Yet to vote" : "Did not vote", number(voters - voted), h("a", { href: `#/poll/${id}/voters/not-voted` }, "See who")],
         ["Reached by email", number(progress.reached), `${number(messages?.waiting)} waiting, ${number(messages?.failed)} refused`]),
-      card("Turnout by contest", h("span.muted.small", "Each is of those who may vote in it"),
+      card("Turnout by contest", h("span.muted.small", `Each is ${plan.paper ? "online, and " : ""}of those who may vote in it`),
         h("div.contest-rows", { id: "turnout" }, table("Contests", [["Contest", contestName], ["Turnout", turnoutOf, ".turnout-column"], ["State", standing, ".end"]], contests, ""))),
       groups && h("details.card", h("summary", { id: "by-group" }, "Turnout by group"), h("ul.chart", groups.map(line))),
     ];
@@ -112,22 +112,27 @@ export function electionResultTab({ poll: { id }, path, latest }) {
   const release = () => confirm("Release all the results?", "Anybody can then read every contest's. This cannot be undone.", "Release them", () => api("POST", `${path}/release`));
   return live(async () => {
     const [poll, contests, lines] = await Promise.all([latest(), get(`${path}/contests`, undefined), get(`${path}/outcomes`, undefined)]);
-    /** @type {(Contest & {line: {outcome?: string[], warning?: string}})[]} */
+    /** @type {(Contest & {line: {outcome?: string[], warning?: string, split?: string, ballots: number}})[]} */
     const rows = contests.map((/** @type {Contest} */ contest, /** @type {number} */ i) => ({ ...contest, line: lines[i] }));
     const complete = rows.filter(({ has_archive }) => has_archive);
     const audited = complete.filter(({ archive, resaving }) => archive.audit && !resaving).length;
     const verdict = audited === complete.length ? poll.archive.audit : undefined;
+    const awaitsPaper = poll.plan.paper && !poll.has_paper;
+    /** @param {(typeof rows)[number]} row */
+    const turnout = (row) => [shareOf(row.line.split ? { ...row, voted: row.line.ballots } : row), row.line.split && h("p.muted.small", row.line.split)];
     /** @param {(typeof rows)[number]} row */
     const outcome = ({ line }) => [line.outcome?.map((text) => h("p", quoted(text))) ?? h("p.muted", "Checking its proofs"), line.warning && h("p.small", h("strong", line.warning))];
     return h("div.columns",
       h("div.stack",
         poll.archive.audit === "faulty" && notice("bad", "Do not publish these results", `The audit found a fault. Keep the archives, and tell whoever runs the network. ${poll.archive.finding}`),
         poll.archive.trouble && notice("warn", poll.archive.trouble),
+        awaitsPaper && notice("warn", "Nothing is decided until the paper ballots are added", h("a", { id: "to-paper", href: `#/poll/${id}/paper` }, "Go to the paper ballots")),
         card("Results", h("span.muted.small", "Open a contest for its full count"),
-          h("div.contest-rows", { id: "outcomes" }, table("Results", [["Contest", contestName, ".name-column"], ["Turnout", shareOf], ["Result", outcome, ".outcome-column"]], rows, "")))),
+          h("div.contest-rows", { id: "outcomes" }, table("Results", [["Contest", contestName, ".name-column"], ["Turnout", turnout], ["Result", outcome, ".outcome-column"]], rows, "")))),
       h("div.stack",
         card("Audit", auditPill(verdict), h("p.small", {
-          ok: "This computer has checked every encrypted vote of every contest, and that nobody was counted in two contests that share no member.",
+          ok: "This computer has checked every encrypted vote of every contest, and that nobody was counted in two contests that share no member."
+            + (poll.has_paper ? " Nobody who is struck off voted online. The paper totals are your word, so the combined ones are not proved." : ""),
           faulty: "The archives do not bear these results out.",
           unavailable: `Not all the votes could be had and checked, so the results are not confirmed. ${poll.archive.finding}`,
         }[/** @type {"ok"} */ (verdict)] ?? `${number(audited)} of ${count(complete.length, "archive has", "archives have")} been saved and checked.`)),
@@ -136,9 +141,9 @@ export function electionResultTab({ poll: { id }, path, latest }) {
             "That changes the archives, so release them before the certificate is signed."),
           may("run") && h("div.actions", button("release", ".primary", "Release", release))),
         card("Report and certificate", null,
-          h("p.small", "The certificate is one page, for signing. The report has every count.", !poll.locked && " Members find the results under their own link."),
+          h("p.small", "The certificate is one page, for signing. The report has every count.", !poll.locked && (poll.plan.paper ? " Members' links show only the online votes, so publish the report." : " Members find the results under their own link.")),
           h("div.actions",
-            verdict && button("certificate", poll.locked ? "" : ".primary", "Certificate", () => openTab(`${id}/certificate`, undefined)),
+            verdict && !awaitsPaper && button("certificate", poll.locked ? "" : ".primary", "Certificate", () => openTab(`${id}/certificate`, undefined)),
             poll.has_result && [button("report", "", "Printable report", () => openTab(`${id}/result/html`, undefined)), button("csv", "", "CSV", () => save(`${id}/result/csv`, undefined))])),
         verdict && card("Archives", null,
           h("p.small", "With them anyone can audit this election. Unpack the file, and give its folder to “quorumglass election audit”."),

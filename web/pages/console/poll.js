@@ -12,6 +12,7 @@ import { invitationsTab } from "./invitations.js";
 import { launchTab } from "./launch.js";
 import { logTab } from "./log.js";
 import { meetingTab } from "./meeting.js";
+import { paperTab } from "./paper.js";
 import { nounOf, stagePill, titleOf } from "./polls.js";
 import { proxiesTab } from "./proxies.js";
 import { resultTab } from "./result.js";
@@ -45,19 +46,20 @@ const rollTabs = {
 
 const ofElection = { turnout: electionTurnoutTab, result: electionResultTab };
 
-function tabsOf({ stage, is_roll, roll, is_election, part_of }, { polls }) {
+function tabsOf({ stage, is_roll, roll, is_election, part_of, plan }, { polls }) {
   if (is_roll) return rollTabs[stage] ?? [];
   if (is_election && stage === "draft") {
     const members = polls.some((other) => other.id === roll && other.stage === "draft") ? [["import", "Members", membersTab]] : [];
     return [...members, ["write", "Contests", contestsTab], ["launch", "Launch", launchTab]].map(([address, name, tab], i) => [address, `${i + 1}. ${name}`, tab]);
   }
-  if (is_election) return tabsByStage[stage].map(([address, name, tab]) => [address, name, ofElection[address] ?? tab]);
+  const paper = plan.paper && stage === "complete" ? [["paper", "Paper", paperTab]] : [];
+  if (is_election) return tabsByStage[stage].map(([address, name, tab]) => [address, name, ofElection[address] ?? tab]).toSpliced(1, 0, ...paper);
   if (part_of) return tabsByStage[stage].filter(([address]) => address !== "invitations");
   return roll && stage === "draft" ? [["write", "1. Questions", writeTab], ["launch", "2. Launch", launchTab]] : tabsByStage[stage];
 }
 
 /** The right that a tab needs, by its address. Any other is for those who run polls. */
-const tabRights = { turnout: "look", voters: "look", meeting: "look", proxies: "look", attendance: "look", result: "read", log: "read" };
+const tabRights = { turnout: "look", voters: "look", meeting: "look", proxies: "look", attendance: "look", result: "read", paper: "read", log: "read" };
 const mayOpen = ([address]) => may(tabRights[address] ?? "run");
 
 const waits = {

@@ -6,6 +6,7 @@ import { count, date } from "../explorer/format.js";
 import { card } from "../explorer/parts.js";
 import { api, get, openTab, save } from "./api.js";
 import { button, confirm, copy, live } from "./controls.js";
+import { partsCard } from "./paper.js";
 import { may, me } from "./rights.js";
 
 export function resultTab({ poll: { id }, path, latest }) {
@@ -24,11 +25,11 @@ export function resultTab({ poll: { id }, path, latest }) {
       h("div.stack",
         poll.archive.audit === "faulty" && notice("bad", "Do not publish this result", `The audit found a fault. Keep the archive, and tell whoever runs the network. ${poll.archive.finding}`),
         result.unproved && notice("warn", "These figures come without proofs", "The console was not running while the network kept those. The figures, here and in the CSV, are the signed public record's word."),
-        answersCard(result, spec.questions), breakdown(result, view, () => page.refresh())),
+        answersCard(result, spec.questions), partsCard(result), breakdown(result, view, () => page.refresh())),
       h("div.stack",
         auditCard(poll.archive, result),
         poll.locked ? lockCard(poll, release) : card("Publish", null,
-          h("p.small", "This public page has the answer, the charts, the groups and a button to verify them. It names no voter."),
+          h("p.small", "This public page has the answer, the charts, the groups and a button to verify them. It names no voter.", result.paper && " It has only the online votes, so publish the report too."),
           h("p.small", h("a", { id: "public-page", href: poll.page, target: "_blank" }, h("code", poll.page))),
           h("div.actions",
             button("copy-page", ".primary", "Copy its address", () => copy(poll.page, "The address")),
@@ -56,9 +57,9 @@ export function auditPill(audit = "waiting") {
   return h(`span.pill.${tone}`, { id: "audit-state" }, word);
 }
 
-function auditCard({ audit = "waiting", finding }, { ballots, unproved }) {
+function auditCard({ audit = "waiting", finding }, { ballots, online, unproved }) {
   const words = {
-    ok: `This computer has checked ${count(ballots, "encrypted vote")}, one by one. Each is valid, and the figures are their true total.`,
+    ok: `This computer has checked ${count(online?.ballots ?? ballots, "encrypted vote")}, one by one. Each is valid, and the ${online ? "online " : ""}figures are their true total.`,
     faulty: "The archive does not bear these figures out.",
     unavailable: `Not all the votes could be had and checked, so the figures are not confirmed. ${finding ?? ""}`,
     waiting: unproved

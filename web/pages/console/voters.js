@@ -53,7 +53,7 @@ export function votersTab({ poll, path, latest, detail }) {
         ["Voter", whoCell, ".voter-column"],
         poll.groups && ["Group", ({ group }) => quoted(group ?? ""), ".wide.group-column"],
         poll.weighted && ["Weight", ({ weight }) => weighed(weight, poll.weight_decimals), ".wide"],
-        !poll.is_roll && ["Vote", ({ voted, revoked, unread }) => (voted ? h("span.pill.good", "Voted") : h("span.pill.plain", revoked || unread ? "Not known" : "Not voted"))],
+        !poll.is_roll && ["Vote", ({ voted, on_paper, revoked, unread }) => (voted || on_paper ? h("span.pill.good", voted ? "Voted" : "On paper") : h("span.pill.plain", revoked || unread ? "Not known" : "Not voted"))],
         ["Latest message", (voter) => delivery(voter, poll)],
         open && [h("span.unseen", "Their link"), mend, ".end"],
       ].filter(Boolean), voters, "Nobody.")),

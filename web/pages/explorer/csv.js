@@ -19,7 +19,7 @@ const byteOrderMark = "\ufeff";
 /** Where one could begin. In many countries a spreadsheet splits CSV at semicolons, even within quotes. */
 const formula = /(^|[;\t\r\n])([ "]*[=+\-@])/g;
 
-/** @param {Group & {groups?: Group[], close_moves?: Move[], quorum_met?: boolean, shut_out?: import("../../module/quorumglass.js").ShutOut, full?: boolean}} result */
+/** @param {Group & {groups?: Group[], close_moves?: Move[], quorum_met?: boolean, online_only?: boolean, shut_out?: import("../../module/quorumglass.js").ShutOut, full?: boolean}} result */
 export function csvOf(result) {
   const rows = [result, ...(result.groups ?? [])].flatMap(rowsOfGroup);
   const labels = [...new Set(rows.flatMap(({ labelled }) => [...labelled.keys()]))];
@@ -29,6 +29,7 @@ export function csvOf(result) {
     for (const { labelled, isWithheld } of rows) if (!isWithheld) labelled.set(label, text);
   };
   result.close_moves?.forEach((move, i) => addColumn(`move ${i + 1}`, sentenceOf(move)));
+  if (result.online_only) addColumn("counted", "online only, so nothing is decided");
   if (result.quorum_met !== undefined) addColumn("quorum", result.quorum_met ? "met" : "not met, so nothing is decided");
   if (result.shut_out && !(result.full && result.shut_out.one_out)) addColumn("warning", headlineOf(result.shut_out));
   else if (result.full) addColumn("warning", doubt);

@@ -7,7 +7,8 @@ import { weighed } from "./format.js";
 /** @typedef {(figure: number | string) => bigint} Units turns a weighted figure into whole units */
 
 /** @param {Result} result */
-export function marginsOf({ questions, quorum = 0, weight, weight_decimals: decimals = 0 }) {
+export function marginsOf({ questions, quorum = 0, weight, weight_decimals: decimals = 0, online_only }) {
+  if (online_only) return [];
   /** @type {Units} */
   const units = (figure) => BigInt((typeof figure === "string" ? figure : figure.toFixed(decimals)).replace(".", ""));
   /** @type {(what: string, name: string, margin?: bigint, unit?: string) => {what: string, name: string, figure: string}[]} */

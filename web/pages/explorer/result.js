@@ -38,7 +38,8 @@ const unchecked = { releaseHash: (_, { proof }) => decode("Event", fromBase64(pr
 
 export const lockedNotice = () => notice("warn", "The result is locked", "The votes have been counted. Only the organiser can read the result, until they release it.");
 
-export function quorumNotice({ quorum, quorum_met, weight }) {
+export function quorumNotice({ quorum, quorum_met, weight, online_only }) {
+  if (online_only) return notice("warn", "These are only the online votes", "The organiser adds those on paper, and declares the result.");
   if (quorum === undefined) return null;
   const figures = `It needed ${number(quorum)}, and had ${number(weight)}. The quorum was fixed at the launch.`;
   return quorum_met ? h("p.muted.small", `The quorum was met. ${figures}`) : notice("warn", "The quorum was not met, so nothing is decided", figures);

@@ -66,6 +66,7 @@ export function translatedOutcome(job, result, { finding, why }, verify) {
   return [
     card(say("result"), h("span.muted", say("result.turnout", result), result.weight !== result.ballots && [" ", say("result.weighted", result)]),
       result.quorum_met === false && notice("warn", say("result.noQuorum")),
+      result.online_only && notice("warn", say("result.onlineOnly")),
       (result.shut_out || result.full) && notice("warn", warningOf(result.shut_out, result.full)),
       h("div.stack", { id: "answers" }, answersOf(result.questions, (question) => verdictOf(question, result.quorum_met))),
       result.quorum !== undefined && facts([say("share.quorum"), sayNumber(result.quorum)]),

@@ -60,6 +60,7 @@ export function resultCard(counted, id = "result") {
   return h("section.card.stack.tight", { id },
     h("h2", say("result"), result.title && [" · ", quoted(result.title)]),
     result.quorum_met === false && notice("warn", say("result.noQuorum")),
+    result.online_only && notice("warn", say("result.onlineOnly")),
     (result.shut_out || result.full) && notice("warn", warningOf(result.shut_out, result.full)),
     result.questions.map((question) => [question.text && (id === "result" || question.text !== result.title) && h("h3", quoted(question.text)), verdictOf(question, result.quorum_met), figuresOf(question)]),
     h("p.muted.small", say("result.turnout", result), " ", result.weight !== result.ballots && [say("result.weighted", result), " "], say("result.checked"), " ", h("a", { href: resultsAddress(result.poll), target: "_blank" }, say("result.more"))),

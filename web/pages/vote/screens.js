@@ -90,6 +90,7 @@ export function standingIn(poll, voter) {
 export const cautionsOf = (poll, voter) => [
   (poll.isWeighted || poll.weightOf(voter) !== 1) && foldedNotice("warn", say("weighted"), say("weighted.text")),
   poll.hasLock && notice("plain", say("locked")),
+  poll.takesPaper && notice("plain", say("paper")),
   isRanked(poll) && foldedNotice("warn", say("ranked"), say("ranked.text")),
   poll.groups.length > 0 && poll.cellMin > 0 && foldedNotice("plain", say("grouped"), say("grouped.text", poll)),
 ];

@@ -107,6 +107,7 @@ export function decideAll({ spec, record, turnout: { weight } }, job, { counts, 
   const lot = spec.tiesByLot ? lotOf(record.drawn.beacon.signature) : undefined;
   const [rest, stands] = [[...counts], weight >= spec.quorum];
   return spec.questions.map((question, i) => {
+    if (spec.paper) return { text: question.text };
     const own = rest.splice(0, ruleOf([job.questions[i]], spec.version ? 3 : 2).counters.length);
     const { winners, tied = [], carried, ...rounds } = decide(question, { counts: own, rankings, weight }, lot, record.sealed.countEdition);
     const named = (/** @type {number[]} */ options) => (stands ? options.map((option) => question.options[option]) : []);

@@ -27,7 +27,7 @@ const messages = /** @type {const} */ ({
     100 version uint32, 101 roll uint64, 102 rollRevision uint64, 103 listDigest bytes, 104 rollBeginsEmpty bool, 105 breakdowns []Breakdown,
     106 usedBreakdowns []uint32, 107 cellMinimum uint32, 108 unweighted bool, 109 earliestCloseMs int64, 110 latestCloseMs int64, 111 changes uint32,
     112 lockKey bytes, 113 quorum uint64, 114 tiesByLot bool, 115 weightDecimals uint32, 116 votesMayShow bool, 117 detailsHash bytes, 118 detailsSize uint32,
-    300 maySetAside bool, 301 drawWindowMs int64, 302 electorate Electorate`,
+    300 maySetAside bool, 301 drawWindowMs int64, 302 electorate Electorate, 310 paper bool`,
   Electorate: "1 limits []Limit, 2 size uint32",
   Limit: "1 breakdown uint32, 2 groups []uint32",
   ElectorateSet: "1 timeMs int64, 2 rollRevision uint64, 3 size uint32",

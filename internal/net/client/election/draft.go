@@ -38,6 +38,9 @@ func (d *Draft) bind(nonce []byte) (*Election, error) {
 	}
 	var specs []*api.JobSpec
 	for _, r := range d.Requests {
+		if r.Spec.Paper != d.Requests[0].Spec.Paper { // or a member who voted online where they had to would lose their paper
+			return nil, api.Refuse(api.Reason_REASON_INVALID_JOB, "a member votes online or on paper in the whole election, so all its contests take paper or none does")
+		}
 		specs = append(specs, r.Spec)
 	}
 	message := records.NewElection(d.Title, d.Description, specs)

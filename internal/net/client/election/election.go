@@ -7,6 +7,7 @@
 //   - find.go gathers an election from the number of any of its polls.
 //   - steer.go moves the close of all its contests.
 //   - roll.go has what a change of the roll must do while one is open.
+//   - paper.go adds paper ballots, once all its contests have ended.
 package election
 
 import (

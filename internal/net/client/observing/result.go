@@ -47,6 +47,8 @@ type Result struct {
 	Wide bool
 	// Private says that it is still locked, and was opened with its organiser's key.
 	Private bool
+	// Paper is nil unless it comes from [Result.WithPaper].
+	Paper *Paper
 
 	// Unproved says that the proofs of the decryption have outlived their retention. The counts are then the signed log's word.
 	Unproved bool

@@ -4,7 +4,7 @@ import { signed } from "../../crypto/signature.js";
 import { encode, parse } from "../../log/protobuf.js";
 import { blame, Unavailable } from "../report.js";
 import { electorateOf, inElectorate, rises } from "./contest.js";
-import { isPick, mayBeBlank } from "./details.js";
+import { mayBeBlank } from "./details.js";
 
 /** @import { Message } from "../../log/types.js" */
 
@@ -28,7 +28,7 @@ export function checkPaper(poll, file) {
     const own = contests.find(({ job, digest }) => job === record.id && equal(digest, record.requested.digest));
     if (!own) throw new Invalid("it has nothing of this poll");
     need(rises(contests.map(({ job }) => job)) && rises(struckOff.map(({ serial }) => serial)), "it has a poll or a voter twice, or out of order");
-    need(!poll.failure && spec.version && spec.questions.every(isPick), "this poll can have none");
+    need(!poll.failure && spec.paper, "this poll can have none");
     const { size, vacant } = record.final.roll;
     for (const { serial, weight } of struckOff) {
       need(serial < size && weight > 0n, `voter number ${serial} is not on the roll`);
@@ -36,9 +36,10 @@ export function checkPaper(poll, file) {
     }
     const weights = struckOff.filter(({ cell }) => inElectorate(spec, cell)).map(({ weight }) => (spec.unweighted ? 1n : weight < spec.maxWeight ? weight : spec.maxWeight));
     need(weights.length <= Math.max(0, (spec.electorate ? electorateOf(poll).size : size - vacant) - poll.turnout.ballots), "it strikes off more voters than the poll has left");
-    const uncounted = BigInt(weights.length - own.ballots); // each of whom weighs at least 1
-    need(uncounted >= 0n && own.weight <= sum(weights) - uncounted && own.weight <= spec.maxWeight, "it has more papers or weight than its voters");
-    need(own.ballots ? own.weight >= own.ballots : !own.weight, "its papers cannot have their weight");
+    need(own.ballots <= weights.length, "it has more papers than voters");
+    weights.sort((a, b) => Number(a - b));
+    const [least, most] = [sum(weights.slice(0, own.ballots)), sum(weights.slice(weights.length - own.ballots))];
+    need(least <= own.weight && own.weight <= most && own.weight <= spec.maxWeight, "its papers cannot have their weight");
     need(own.questions.length === spec.questions.length && own.questions.every((totals, i) => couldGive(spec.questions[i], totals, own.weight)), "its papers cannot give its totals");
     return `none of the ${struckOff.length} who are struck off voted online here; the totals of the ${own.ballots} papers are the registrar's word`;
   });

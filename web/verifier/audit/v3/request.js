@@ -6,6 +6,7 @@ import { admit } from "../../crypto/v3/job.js";
 import { enums } from "../../log/schema.js";
 import { blame } from "../report.js";
 import { checkContest } from "./contest.js";
+import { isPick } from "./details.js";
 
 /** @import { Question, Request } from "../../crypto/v3/job.js" */
 /** @import { Message } from "../../log/types.js" */
@@ -25,7 +26,7 @@ export const rollId = ({ spec, record }) => spec.roll || record.id;
 export function admitRequest(common, poll) {
   const { spec } = poll;
   need(spec.version <= 4, `it is of version ${spec.version}, which this verifier does not know`);
-  need(spec.version === (spec.electorate || spec.questions.some(({ base }) => base) ? 4 : 3), "it names the wrong version for what it asks");
+  need(spec.version === (spec.electorate || spec.paper || spec.questions.some(({ base }) => base) ? 4 : 3), "it names the wrong version for what it asks");
   const { groupMinimum, cellMinimum, minBallots, minWeight, unweighted, changes } = spec;
   const parameters = admit({
     ...{ ...common, groupMinimum, cellMinimum, minBallots, minWeight, unweighted, changes },
@@ -38,6 +39,7 @@ export function admitRequest(common, poll) {
   if (spec.lockKey.length > 0) blame("broken rule", "the lock key", () => readOperatorKey(parameters, spec.lockKey));
   checkLimits(spec);
   checkContest(spec);
+  need(!spec.paper || spec.questions.every(isPick), "it cannot take paper");
   spec.questions.forEach((question) => checkDecision(question, spec.maxWeight));
   return parameters;
 }

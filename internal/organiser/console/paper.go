@@ -1,0 +1,79 @@
+package console
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/quorumglass/quorumglass/internal/net/client/election"
+	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/staff"
+)
+
+// paperRoutes are for an election that takes paper, once it has ended.
+func (c *Console) paperRoutes() []route {
+	return []route{
+		reads(staff.Read, "/api/polls/{poll}/paper", paperState),
+		does(staff.Run, "PUT /api/polls/{poll}/paper/senders", loggedByTheDesk, strikeOff),
+		does(staff.Run, "PUT /api/polls/{poll}/paper/count", loggedByTheDesk, taking(func(r call, counts []organiser.PaperCount) error { return r.desk.AddPaper(r.ctx, r.poll, counts) })),
+		gives(staff.Read, "/files/{poll}/paper/senders", func(w http.ResponseWriter, r call) error {
+			desk, err := r.desk.Paper(r.poll)
+			if err != nil {
+				return err
+			}
+			saveAs(w, "paper-senders.csv")
+			return desk.WriteSenders(w)
+		}),
+		gives(staff.Read, "/files/{poll}/paper/return", func(w http.ResponseWriter, r call) error {
+			file, _, err := r.desk.PaperReturn(r.poll)
+			if err == nil {
+				saveAs(w, election.PaperFile)
+				_, err = w.Write(file)
+			}
+			return err
+		}),
+	}
+}
+
+// mostShown bounds the members and the problems that a page is sent.
+const mostShown = 100
+
+func paperState(r call) (any, error) {
+	desk, err := r.desk.Paper(r.poll)
+	if err != nil {
+		return nil, err
+	}
+	state, err := desk.State()
+	all := len(state.SetAside)
+	state.SetAside = state.SetAside[:min(all, mostShown)]
+	return struct {
+		organiser.PaperState
+		AllSetAside int `json:"all_set_aside"`
+	}{state, all}, err
+}
+
+// strikeOff answers with the faults of the list, so that all can be mended at once.
+func strikeOff(r call) (any, error) {
+	list, err := readRollFile(r)
+	if err != nil {
+		return nil, err
+	}
+	desk, err := r.desk.Paper(r.poll)
+	if err != nil {
+		return nil, err
+	}
+	err = desk.StrikeOff(list)
+	problems, isOfList := errors.AsType[roll.Problems](err)
+	if !isOfList {
+		return []string{}, err
+	}
+	var faults []string
+	for i := range problems[:min(len(problems), mostShown)] {
+		faults = append(faults, organiser.Explain(problems[i:]))
+	}
+	if len(problems) > mostShown {
+		faults = append(faults, fmt.Sprintf("And %d more.", len(problems)-mostShown))
+	}
+	return faults, nil
+}

@@ -1,0 +1,292 @@
+package organiser
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/client/election"
+	"github.com/quorumglass/quorumglass/internal/organiser/actions"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
+)
+
+// Paper takes two steps, since the papers that are set aside must be taken out before any is opened.
+
+// A PaperDesk adds the paper ballots to one election that has ended.
+type PaperDesk struct {
+	desk *Desk
+	// holder is the row that keeps the list: the election's own or, in a register, that of its first contest.
+	holder   string
+	election *election.Election
+	// rows are by place, and contests are those that take paper.
+	rows     []*Poll
+	contests []election.Contest
+}
+
+// Paper returns that of one of the console's elections. It needs no network.
+func (d *Desk) Paper(id string) (*PaperDesk, error) {
+	e, rows, err := d.storedElection(id)
+	if err != nil {
+		return nil, err
+	}
+	contests, err := e.OnPaper()
+	return &PaperDesk{d, id, e, rows, contests}, inWords(err)
+}
+
+// Paper first reads who has voted in each contest of an election of the register's roll.
+func (r *Register) Paper(ctx context.Context, e *election.Election) (*PaperDesk, error) {
+	contests, err := e.OnPaper()
+	if err != nil {
+		return nil, err
+	}
+	rows := make([]*Poll, len(e.Contests))
+	err = election.Each(ctx, e.Contests, election.AtOnce, func(ctx context.Context, i int, contest election.Contest) (err error) {
+		if contest.Job == nil {
+			return nil
+		}
+		id := fmt.Sprint(contest.Job.Id)
+		if err := cmp.Or(r.ListPoll(contest.Job.Id), r.noteRecord(id, contest.Job), r.Refresh(ctx, id)); err != nil {
+			return err
+		}
+		rows[i], err = r.db.Polls.Get(id)
+		return err
+	})
+	return &PaperDesk{r.Desk, fmt.Sprint(contests[0].Job.Id), e, rows, contests}, err
+}
+
+// inWords makes a problem of what the core refuses.
+func inWords(err error) error {
+	if refusal, ok := err.(*api.Refusal); ok {
+		return Problem(sentence(refusal.GetMessage()))
+	}
+	return err
+}
+
+// A Sender is a member who sent a paper, as they were at the close.
+type Sender struct {
+	Member
+	// Cell is that of their pass.
+	Cell uint32 `json:"cell,omitempty"`
+	// SetAside says why their paper must not be counted. Without it, they are struck off.
+	SetAside string `json:"set_aside,omitempty"`
+}
+
+// online refuses unless every ballot's voter is marked.
+func (s *PaperDesk) online() (election.Online, error) {
+	online := election.Online{}
+	for _, row := range s.rows {
+		if row == nil {
+			continue
+		}
+		serials, err := s.desk.db.Turnout.All(row.ID)
+		if err != nil {
+			return nil, err
+		}
+		if len(serials) < int(row.Job.GetTurnout().GetBallots()) {
+			return nil, problemf("Not all who voted online in “%s” have been read yet. Try again in a moment.", row.Job.Spec().GetTitle())
+		}
+		online.Add(serials)
+	}
+	return online, nil
+}
+
+// membersAtClose gives a weight of 0 to those who were none.
+func (s *PaperDesk) membersAtClose() (members []Member, first roll.Columns, err error) {
+	p := s.rows[s.contests[0].Place]
+	if _, err := s.desk.electorate(p.Standing.Front); err != nil && !errors.Is(err, rollchange.Error{Obstacle: rollchange.ProxiesLapsed}) {
+		return nil, first, err
+	}
+	revision := election.RevisionAtClose(s.contests)
+	err = s.desk.db.Transact(func(tx *store.Tables) error {
+		p, err := tx.Polls.Get(p.ID)
+		if err == nil {
+			first = *cmp.Or(p.Columns, &first)
+			members, err = tx.History.MembersAt(p, revision)
+		}
+		return err
+	})
+	return members, first, err
+}
+
+// StrikeOff takes the whole list of those who sent a paper, in place of any earlier one. It changes no link.
+func (s *PaperDesk) StrikeOff(list []byte) error {
+	sheet, err := roll.Parse(list)
+	if err != nil {
+		return err
+	}
+	online, err := s.online()
+	if err != nil {
+		return err
+	}
+	members, first, err := s.membersAtClose()
+	if err != nil {
+		return err
+	}
+	voters := make(roll.Roll, len(members))
+	for i, v := range members {
+		voters[i] = v.Voter
+	}
+	places, err := sheet.Pick(voters, first)
+	if err != nil {
+		return err
+	}
+	senders := make([]Sender, len(places))
+	for i, place := range places {
+		senders[i] = s.sort(members[place], online)
+	}
+	return s.keep(senders)
+}
+
+func (s *PaperDesk) sort(v Member, online election.Online) Sender {
+	v.Profile, v.Row = roll.Profile{}, 0
+	_, cell, hasCell := v.In(s.contests[0].Job.Spec())
+	sender := Sender{Member: v, Cell: cell}
+	switch {
+	case online[v.Serial]:
+		sender.SetAside = "voted online"
+	case v.Weight == 0 || !hasCell:
+		sender.SetAside = "was not a member at the close"
+	case len(s.election.For(cell)) == 0:
+		sender.SetAside = "may vote in no contest"
+	}
+	return sender
+}
+
+func struckAmong(senders []Sender) (struck []*api.Paper_Voter) {
+	for _, v := range senders {
+		if v.SetAside == "" {
+			struck = append(struck, &api.Paper_Voter{Serial: v.Serial, Cell: v.Cell, Weight: v.Weight})
+		}
+	}
+	slices.SortFunc(struck, func(a, b *api.Paper_Voter) int { return cmp.Compare(a.Serial, b.Serial) })
+	return struck
+}
+
+func (s *PaperDesk) keep(senders []Sender) error {
+	struck := struckAmong(senders)
+	file, err := json.Marshal(senders)
+	if err != nil {
+		return err
+	}
+	return s.desk.db.Change(s.holder, func(tx *store.Tables, p *Poll) error {
+		err := cmp.Or(tx.Files.Put(p.ID, store.SendersFile, file), tx.Files.PutStruckOff(p, struck))
+		for _, row := range s.rows {
+			if row != nil {
+				err = cmp.Or(err, tx.Files.PutStruckOff(row, struck))
+			}
+		}
+		what := fmt.Sprintf("struck off %d for paper ballots, and set aside %d", len(struck), len(senders)-len(struck))
+		return cmp.Or(err, s.desk.log(tx, p, what, actions.Counts{}, ""))
+	})
+}
+
+// senders returns nil if no list has been given.
+func (s *PaperDesk) senders() (senders []Sender, _ error) {
+	file, err := s.desk.db.Files.Get(s.holder, store.SendersFile)
+	if err != nil || file == nil {
+		return nil, err
+	}
+	return senders, json.Unmarshal(file, &senders)
+}
+
+// ErrNoList is for a step that comes after [PaperDesk.StrikeOff].
+const ErrNoList = Problem("Nobody has been struck off yet. Give the list of those who sent a paper first, even if it is empty.")
+
+// A PaperState is how far the adding of paper has come.
+type PaperState struct {
+	// HasList says that one has been given. Of its members, so many are StruckOff.
+	HasList   bool     `json:"has_list"`
+	StruckOff int      `json:"struck_off"`
+	SetAside  []Sender `json:"set_aside"`
+	// Counts has a form for each contest that takes paper, and Failed the titles of the others.
+	Counts []PaperCount `json:"counts"`
+	Failed []string     `json:"failed,omitempty"`
+	// Digest is the SHA-256 of the return that a console has signed. Outdated says that it strikes off others than the list does.
+	Digest   string `json:"digest,omitempty"`
+	Outdated bool   `json:"outdated,omitempty"`
+}
+
+// State fills the forms in from any return that the desk has.
+func (s *PaperDesk) State() (PaperState, error) {
+	senders, err := s.senders()
+	file, signed, unread := s.desk.savedPaper(s.holder)
+	struck := struckAmong(senders)
+	state := PaperState{HasList: senders != nil, StruckOff: len(struck), SetAside: []Sender{}}
+	for _, v := range senders {
+		if v.SetAside != "" {
+			state.SetAside = append(state.SetAside, v)
+		}
+	}
+	for _, contest := range s.election.Contests {
+		if contest.Job.GetStage() != api.Stage_STAGE_COMPLETE {
+			state.Failed = append(state.Failed, contest.Title)
+			continue
+		}
+		var earlier *api.Paper_Contest
+		if at := slices.IndexFunc(signed.GetContests(), func(c *api.Paper_Contest) bool { return c.Job == contest.Job.Id }); at >= 0 {
+			earlier = signed.Contests[at]
+		}
+		state.Counts = append(state.Counts, countOf(contest, struck, earlier))
+	}
+	if signed != nil {
+		state.Digest = fmt.Sprintf("%x", sha256.Sum256(file))
+		state.Outdated = !slices.EqualFunc(struck, signed.StruckOff, func(a, b *api.Paper_Voter) bool { return proto.Equal(a, b) })
+	}
+	return state, cmp.Or(err, unread)
+}
+
+// WriteSenders writes CSV for those who sort the envelopes, in the order of the list.
+func (s *PaperDesk) WriteSenders(w io.Writer) error {
+	senders, err := s.senders()
+	if senders == nil {
+		return cmp.Or(err, error(ErrNoList))
+	}
+	rows, decimals := [][]string{{"number", "name", "email", "weight", "group", "paper"}}, s.rows[s.contests[0].Place].Standing.Decimals
+	for _, v := range senders {
+		fate := "count"
+		if v.SetAside != "" {
+			fate = "set aside: " + v.SetAside
+		}
+		rows = append(rows, append(cellsOf(v.Member, decimals), fate))
+	}
+	return WriteCSV(w, withProfiles(rows, func(i int) Member { return senders[i].Member }))
+}
+
+// Sign returns the file of a return, of those who are struck off and of a count for each contest that takes paper.
+func (s *PaperDesk) Sign(counts []PaperCount) ([]byte, error) {
+	senders, err := s.senders()
+	if senders == nil {
+		return nil, cmp.Or(err, error(ErrNoList))
+	}
+	online, err := s.online()
+	if err != nil {
+		return nil, err
+	}
+	paper := &api.Paper{StruckOff: struckAmong(senders)}
+	for _, contest := range s.contests {
+		at := slices.IndexFunc(counts, func(c PaperCount) bool { return c.Contest == contest.Title })
+		if at < 0 {
+			return nil, problemf("There is no count of “%s”.", contest.Title)
+		}
+		part, err := counts[at].read(countOf(contest, paper.StruckOff, nil), contest.Job)
+		if err != nil {
+			return nil, problemf("“%s”: %v.", contest.Title, err)
+		}
+		paper.Contests = append(paper.Contests, part)
+	}
+	if len(counts) > len(s.contests) {
+		return nil, Problem("A contest is counted twice, or has no online result to which paper could be added.")
+	}
+	file, err := s.election.SignPaper(s.desk.registrar(s.rows[s.contests[0].Place]), paper, online)
+	return file, inWords(err)
+}

@@ -1,0 +1,46 @@
+package roll_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+)
+
+func TestAListNamesMembersOrIsRefused(t *testing.T) {
+	members := roll.Roll{
+		{MemberNo: "007", Name: "Ann Lee", Email: "home@example.org", Weight: 1},
+		{MemberNo: "1234", Name: "Bo Lee", Email: "home@example.org", Weight: 1},
+		{MemberNo: "2", Name: "Zoë Roy", Email: "zoe@example.org", Weight: 1},
+		{MemberNo: "3", Name: "Cy Day", Weight: 1},
+		{MemberNo: "4", Name: "Cy Day"}, // who has left
+	}
+	for list, want := range map[string]string{
+		"":                                     "[]",
+		"Number\n":                             "[]",
+		"7\r\nZOE@example.org\r\n\r\ncy day\n": "[0 2 3]",
+		"Papers\n\nNumber;Name\n1.234;\n;Zoe\u0308 Roy\n4;Cy Day":  "[1 2 4]",
+		"email,name\n,Cy Day\nzoe@example.org,Z. Roy":              "[3 2]",
+		"Z. Roy,zoe@example.org":                                   "[2]",
+		"First,Last\nBo,Lee":                                       "[1]",
+		"number,name,email,weight,group,voted,member\n2,,,1,,no,3": "[3]",
+		"8\n7":                     `row 1: "8" is not a member`,
+		"7\nNumber\n2":             `row 2: "Number" is not a member`,
+		"home@example.org":         "several members",
+		"7\nAnn Lee":               "row 2: Ann Lee (007) is also in row 1",
+		"Number\n1,234":            "more cells",
+		"Number,name\n2,Cy Day":    "names another member",
+		"Card,Date\n7,2027-01-01":  "no telling",
+		"Number,Date\n,2027-01-01": `"" is not a member`,
+	} {
+		sheet, err := roll.Parse([]byte(list))
+		var places []int
+		if err == nil {
+			places, err = sheet.Pick(members, roll.Columns{Member: "Number", Name: "First", Surname: "Last"})
+		}
+		if got := fmt.Sprint(places); (err == nil && got != want) || (err != nil && (want[0] == '[' || !strings.Contains(err.Error(), want))) {
+			t.Errorf("%q gives %s and %v, and not %s", list, got, err, want)
+		}
+	}
+}
