@@ -112,8 +112,8 @@ func TestASecretaryAddsPaperBallots(t *testing.T) {
 	o.click("#tab-voters")
 	o.await("main", "On paper")
 	o.click("#tab-log")
-	o.await("main", "signed the count of paper ballots")
-	o.await("main", fmt.Sprintf("struck off %d for paper ballots, and set aside 2", papers))
+	o.await("main", "Signed the count of paper ballots")
+	o.await("main", fmt.Sprintf("Struck off %d for paper ballots, and set aside 2", papers))
 
 	public := o.browser.open(t, desktop, o.gateway+"/results/2")
 	public.await("main", "only the online votes")

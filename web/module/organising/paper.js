@@ -121,7 +121,8 @@ export function signPaper(registrar, struckOff, counts, ended) {
   const unsigned = { struckOff: struckOff.toSorted((a, b) => (a.serial ?? 0) - (b.serial ?? 0)), contests };
   const paper = { ...unsigned, signature: toBase64(sign(messageOf(unsigned), registrar)) };
   checkPaper(paper, ended);
-  return JSON.stringify(paper);
+  // As the API spells it, which is with no field that is zero or empty.
+  return JSON.stringify(paper, (key, value) => (!/^\d+$/.test(key) && (value === 0 || value === "0" || value.length === 0) ? undefined : value));
 }
 
 /** Combines a poll's online result with a return that has been checked. @type {(job: Job, online: Result, paper: Paper) => Promise<Result>} */
