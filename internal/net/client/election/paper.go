@@ -1,9 +1,11 @@
 package election
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -123,7 +125,13 @@ func (e *Election) SignPaper(registrar ed25519.PrivateKey, paper *api.Paper, onl
 	if err := e.CheckPaper(paper, online); err != nil {
 		return nil, err
 	}
-	return api.ToJSON(paper, "")
+	spaced, err := api.ToJSON(paper, "")
+	if err != nil {
+		return nil, err
+	}
+	var file bytes.Buffer
+	err = json.Compact(&file, spaced) // whose spaces differ from build to build, while a certificate has the file's digest
+	return file.Bytes(), err
 }
 
 // AddPaper replaces each of the results that is not nil, given a return that has been checked.
