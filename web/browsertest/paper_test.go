@@ -118,6 +118,7 @@ func TestASecretaryAddsPaperBallots(t *testing.T) {
 	public := o.browser.open(t, desktop, o.gateway+"/results/2")
 	public.await("main", "only the online votes")
 	voter := o.browser.open(t, phone, link(0))
+	voter.click(".agenda a")
 	voter.await("main", "only the online votes")
 }
 
