@@ -75,8 +75,9 @@ func New(places int) *Line {
 
 // Places returns how many keep a box's processors busy, given the round trip to the other boxes. With more, polls would only wait inside.
 func Places(processors int, roundTrip time.Duration) int {
-	const near, most = 10 * time.Millisecond, 320
-	return min(min(max(4*processors, 16), 128)*max(int(roundTrip/near), 1), most)
+	const near, most, mostNear = 10 * time.Millisecond, 320, 256
+	distant := min(max(4*processors, 16), 128) * max(int(roundTrip/near), 1)
+	return min(max(distant, min(8*processors, mostNear)), most)
 }
 
 // SetFirst changes the places with which a rush begins.
