@@ -97,8 +97,9 @@ func decryptTogether(capacity float64) (missed, most int) {
 	sharesPerTick := capacity * float64(polls*spec.Threshold) / float64(deadline.Sub(sealed)/tick)
 
 	began := time.UnixMilli(spec.ClosesMs).Add(-30 * time.Second)
-	at := func(stage api.Stage) seat.News {
+	at := func(id uint64, stage api.Stage) seat.News {
 		job := record(stage)
+		job.Id = id
 		makeVersion3(job, nil, false)
 		if job.Closed != nil {
 			job.Closed.TimeMs = sealed.UnixMilli()
@@ -108,17 +109,17 @@ func decryptTogether(capacity float64) (missed, most int) {
 	open, shares := map[uint64][]*sharer{}, map[uint64]uint32{}
 	for id := uint64(1); id <= polls; id++ {
 		for member := 1; member <= int(spec.Committee); member++ {
-			m := &sharer{Seat: seatInRush(member)}
-			m.step(at(api.Stage_STAGE_VOTING), began)
+			m := &sharer{Seat: newSeat(member, &seat.Secrets{Key: true, Opening: true}, 0, id<<8|uint64(member))}
+			m.step(at(id, api.Stage_STAGE_VOTING), began)
 			open[id] = append(open[id], m)
 		}
 	}
 	for now := began; now.Before(deadline); now = now.Add(tick) {
 		working := 0
-		for _, members := range open {
+		for id, members := range open {
 			for _, m := range members {
 				if now.Equal(sealed) {
-					m.step(at(api.Stage_STAGE_DECRYPTING), now)
+					m.step(at(id, api.Stage_STAGE_DECRYPTING), now)
 				}
 				if wake := m.Wake(); !wake.IsZero() && !wake.After(now) {
 					m.step(seat.Tick{}, now)
