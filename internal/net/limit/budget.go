@@ -18,6 +18,9 @@ const (
 // A Budget is an amount that callers hold parts of. It is safe for concurrent use.
 type Budget struct {
 	size, each int
+	// lenders are set by [Budget.BorrowFrom], and borrowed is how much of size is theirs.
+	lenders  []*Budget
+	borrowed int
 
 	mu     sync.Mutex
 	used   int
@@ -62,6 +65,21 @@ func (b *Budget) Used() int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.used
+}
+
+// BorrowFrom lets a lobby's budget have the places that are free behind it. Those fill only from the lobby,
+// so all together never hold more than before. It must be called before the budget is used.
+func (b *Budget) BorrowFrom(lenders ...*Budget) { b.lenders = lenders }
+
+// borrow brings the size up to date.
+func (b *Budget) borrow() {
+	free := 0
+	for _, lender := range b.lenders {
+		free += lender.size - lender.Used()
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.size, b.each, b.borrowed = b.size-b.borrowed+free, b.each-b.borrowed+free, free
 }
 
 // mostHeld is what the largest holder holds.

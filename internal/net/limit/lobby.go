@@ -23,6 +23,8 @@ const (
 	// Once the wait is over inOrderUpTo, lots are drawn. A line would grow until it was as long as callers'
 	// patience, which is 10 s or more, and each handshake would then go to one who was just giving up.
 	inOrderUpTo = 5 * time.Second
+	// sweptAtOnce is how many connections a full lobby looks at for each that wants a place.
+	sweptAtOnce = 8
 )
 
 // ListenWithLobby is [ListenWith] for a server of TLS. A new connection first has a place in waiting, where it costs no
@@ -48,9 +50,10 @@ type lobby struct {
 
 	mu sync.Mutex
 	// order has callers take turns. arrivals has the same connections, as a guest each, the oldest first.
-	order    turns
-	arrivals list.List
-	guests   map[*Conn]*list.Element
+	order     turns
+	arrivals  list.List
+	guests    map[*Conn]*list.Element
+	newcomers newcomers
 }
 
 type guest struct {
@@ -83,7 +86,10 @@ func (l *lobby) receive() {
 // It never waits while somebody holds many places, or one flooder could keep everybody else in that queue.
 func (l *lobby) seat(c *Conn) {
 	c.claim.waits.Add(1)
-	for !c.move(l.places, c.caller) {
+	for l.places.borrow(); !c.move(l.places, c.caller); l.places.borrow() {
+		if l.sweep() {
+			continue
+		}
 		if l.places.mostHeld() > fewInLobby {
 			l.input.delays.turnAway()
 			c.Close()
@@ -99,13 +105,41 @@ func (l *lobby) seat(c *Conn) {
 	now := time.Now()
 	l.mu.Lock()
 	if l.order.branches[c.caller] == nil {
-		l.order.push(c.caller).newUntil = now.Add(stale)
+		l.newcomers.add(guest{c, now})
 	}
 	l.order.push(c.caller, c).newUntil = now.Add(stale)
 	l.guests[c] = l.arrivals.PushBack(guest{c, now})
 	l.mu.Unlock()
 	c.OnClose(func() { l.forget(c) })
 	sleep.Wake(l.entered)
+}
+
+// sweep looks at a few connections, and reports whether it has closed any for having hung up.
+// In a long wait most have, and they would keep those who are still there in the kernel's queue.
+func (l *lobby) sweep() (madeRoom bool) {
+	l.mu.Lock()
+	var some []*Conn
+	for c := range l.guests {
+		if some = append(some, c); len(some) == sweptAtOnce {
+			break
+		}
+	}
+	l.mu.Unlock()
+	for _, c := range some {
+		madeRoom = l.closeIfHungUp(c) || madeRoom
+	}
+	return madeRoom
+}
+
+func (l *lobby) closeIfHungUp(c *Conn) bool {
+	if !hasHungUp(c.Conn) {
+		return false
+	}
+	l.mu.Lock()
+	l.newcomers.noteGaveUp(c.caller)
+	l.mu.Unlock()
+	c.Close()
+	return true
 }
 
 // forget is for a connection that has been closed, as one is whose place goes to another caller.
@@ -124,12 +158,17 @@ func (l *lobby) next() (c *Conn, waited time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.guests) == 0 {
+		l.newcomers = newcomers{}
 		return nil, 0
 	}
-	if time.Since(l.arrivals.Front().Value.(guest).came) > inOrderUpTo {
-		l.order.draw()
+	if c = l.newcomers.next(func(c *Conn) bool { return l.guests[c] != nil }); c != nil {
+		l.order.remove(c.caller, c)
+	} else {
+		if time.Since(l.arrivals.Front().Value.(guest).came) > inOrderUpTo {
+			l.order.draw()
+		}
+		c = l.order.pop().(*Conn)
 	}
-	c = l.order.pop().(*Conn)
 	came := l.arrivals.Remove(l.guests[c]).(guest).came
 	delete(l.guests, c)
 	return c, time.Since(came)
@@ -164,7 +203,7 @@ func (l *lobby) Accept() (net.Conn, error) {
 			}
 		}
 		l.input.delays.note(waited)
-		isAdmitted := (waited < aheadEvery || !hasHungUp(c.Conn)) && l.admit(c)
+		isAdmitted := (waited < aheadEvery || !l.closeIfHungUp(c)) && l.admit(c)
 		if !isAdmitted {
 			c.Close()
 		}

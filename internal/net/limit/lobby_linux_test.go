@@ -45,3 +45,44 @@ func TestACallerWhoHasLeftTheLobbyGetsNoHandshake(t *testing.T) {
 		t.Errorf("%s was let in; want %s", got, want)
 	}
 }
+
+func TestAFullLobbyGivesAwayThePlacesOfThoseWhoHaveLeft(t *testing.T) {
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	input := NewInput(NewQueue())
+	defer ListenWithLobby(inner, NewBudget(1, 1), NewBudget(1, 1), input).Close()
+	l := input.lobby.Load()
+	// seated waits until a caller has the lobby's only place, in some state.
+	seated := func(caller net.Conn, hungUp bool) {
+		t.Helper()
+		is := func() bool {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			for c := range l.guests {
+				return c.RemoteAddr().String() == caller.LocalAddr().String() && hasHungUp(c.Conn) == hungUp
+			}
+			return false
+		}
+		for began := time.Now(); !is(); time.Sleep(time.Millisecond) {
+			if time.Since(began) > time.Minute {
+				t.Fatalf("%v never had the place", caller.LocalAddr())
+			}
+		}
+	}
+	for range 2 {
+		caller, err := net.Dial("tcp", inner.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		seated(caller, false)
+		caller.Close()
+		seated(caller, true)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.newcomers.stack) != 1 {
+		t.Errorf("a caller who dialled twice was new %d times", len(l.newcomers.stack))
+	}
+}

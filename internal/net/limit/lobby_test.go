@@ -87,11 +87,38 @@ func TestALobbysCallersTakeTurnsAndItsNewestHasEveryOther(t *testing.T) {
 		l.dial(1, 1, 1, 2, 3)
 		time.Sleep(stale)
 		l.dial(4)
-		l.wantAdmitted(t, 1, 2, 3, 4, 1, 1) // the first has gone to the back, behind the newest
+		l.wantAdmitted(t, 1, 4, 2, 3, 1, 1)
 		l.dial(5, 6, 7)
 		time.Sleep(stale)
 		l.dial(8)
 		l.wantAdmitted(t, 5, 8, 6, 7)
+	})
+}
+
+func TestCallersWhoDialAgainDoNotHideANewcomer(t *testing.T) {
+	runLobby(t, 100, func(t *testing.T, l *crowdedLobby) {
+		l.dial(1, 2, 3, 4, 5)
+		time.Sleep(inOrderUpTo)
+		l.input.lobby.Load().newcomers.noteGaveUp(Remote(connFrom{from: 7}.RemoteAddr().String()))
+		l.dial(6, 7, 4, 5)
+		l.wantAdmitted(t, 1, 6)
+	})
+}
+
+func TestALobbyHasThePlacesThatAreFreeBehindIt(t *testing.T) {
+	runLobby(t, 2, func(t *testing.T, l *crowdedLobby) {
+		const behind = 5
+		pool := NewBudget(behind, behind)
+		l.input.lobby.Load().strangers = pool
+		l.places.BorrowFrom(pool)
+		l.dial(1, 2, 3, 4, 5, 6, 7, 8, 9)
+		for admitted := range behind {
+			if l.places.Used() != 2+behind-admitted || pool.Used() != admitted {
+				t.Fatalf("with %d let in, %d wait and %d are inside", admitted, l.places.Used(), pool.Used())
+			}
+			l.listener.Accept()
+			synctest.Wait()
+		}
 	})
 }
 
@@ -168,7 +195,7 @@ func TestSilentConnectionsKeepNobodyInALobby(t *testing.T) {
 			time.Sleep(stale)
 			l.dial(2, 3, 4)
 			time.Sleep(stale)
-			l.wantAdmitted(t, 2, 3, 4)
+			l.wantAdmitted(t, 2, 4, 3)
 			if _, turnedAway := l.input.TakeDelay(time.Minute); turnedAway {
 				t.Error("somebody was turned away")
 			}

@@ -89,6 +89,7 @@ func (l *limits) listen(inner net.Listener, isTLS bool) net.Listener {
 		return limit.ListenWith(inner, l.public, l.input)
 	}
 	limit.FitDescriptors(l.lobby, l.public, l.voters)
+	l.lobby.BorrowFrom(l.public, l.voters)
 	return limit.ListenWithLobby(inner, l.lobby, l.public, l.input)
 }
 
