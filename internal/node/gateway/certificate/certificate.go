@@ -165,7 +165,8 @@ func (s *Source) Ready() error {
 
 // TLS returns the server's configuration.
 func (s *Source) TLS() *tls.Config {
-	return &tls.Config{GetCertificate: s.certificateFor, NextProtos: []string{"h2", "http/1.1", acme.ALPNProto}}
+	// Small first records would each be a system call, and no page or key is of use in part.
+	return &tls.Config{GetCertificate: s.certificateFor, NextProtos: []string{"h2", "http/1.1", acme.ALPNProto}, DynamicRecordSizingDisabled: true}
 }
 
 func (s *Source) certificateFor(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
