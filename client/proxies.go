@@ -46,6 +46,9 @@ func (r *StandingRoll) changeProxies(ctx context.Context, until time.Time, plan 
 	}
 	return r.change(ctx, nil, func(roll *organising.VoterRoll) (*api.ChangeRoll, error) {
 		raised, err := plan(roll)
+		if err == nil && roll.ProxiesEndMs == 0 {
+			err = r.network.organiser.CheckEndsProxies(ctx)
+		}
 		return &api.ChangeRoll{Generations: raised, ProxiesEndMs: until.UnixMilli()}, err
 	})
 }

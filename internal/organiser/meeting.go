@@ -86,10 +86,7 @@ func motionSpec(written plan.Poll, e plan.Electorate) (*api.JobSpec, error) {
 // quoteFor prices a draft's request. A motion asks that it may be set aside, if the network has that rule.
 func quoteFor(ctx context.Context, c *client.Client, p *Poll, spec *api.JobSpec) (*organising.Quote, error) {
 	if p.InMeeting {
-		edition, err := client.Read(ctx, c, func(ctx context.Context, g *client.Gateway) (uint32, error) {
-			status, err := g.Ledger.GetStatus(ctx, new(api.GetStatusRequest))
-			return status.GetEdition(), err
-		})
+		edition, err := organising.New(c).Edition(ctx)
 		if err != nil {
 			return nil, err
 		}

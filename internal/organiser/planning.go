@@ -10,6 +10,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/election"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/organiser/staff"
@@ -125,6 +126,9 @@ func (d *Desk) readForAmendment(ctx context.Context, front string, request rollc
 		return nil, err
 	}
 	p, err := d.readStanding(ctx, c, front)
+	if err == nil && request.Delegate.Gives() && p.Standing.ProxiesEndMs == 0 {
+		err = organising.New(c).CheckEndsProxies(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -115,12 +115,13 @@ func TestAProxyThatLastsUntilTheCloseOutlastsAnOutage(t *testing.T) {
 func TestAProxyAwaitsEdition5AndThenEndsInAnOlderPollToo(t *testing.T) {
 	t.Parallel()
 	heldInEditionFour(t, func(t *testing.T, n *bubble.Network) {
-		m := newMeeting(t, n, time.Minute)
-		if err := m.give(time.Now().Add(time.Hour)); api.ReasonOf(err) != api.Reason_REASON_MALFORMED {
-			t.Fatalf("edition 4 answers an end with %v", err)
-		}
+		m := newMeeting(t, n, 30*time.Second)
+		c := organising.New(n.Client)
+		wantReason(t, c.CheckEndsProxies(n.Context()), api.Reason_REASON_INVALID_JOB)
 		n.Start()
-		time.Sleep(30 * time.Second)
+		for c.CheckEndsProxies(n.Context()) != nil && time.Now().UnixMilli() < m.Job.ClosesMs() {
+			time.Sleep(time.Second)
+		}
 		end := time.Now().Add(5 * time.Second)
 		check(t, m.give(end))
 		check(t, m.cast(0, firstProxy))

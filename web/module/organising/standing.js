@@ -133,14 +133,22 @@ export class StandingRoll {
 
   /** @type {(place: number, untilMs: number, options?: Retrying) => Promise<void>} */
   async giveProxy(place, untilMs, options) {
-    const [serial, proxiesEndMs] = [this.numberOf(place), checkedEnd(untilMs)];
+    const [serial, proxiesEndMs] = [this.numberOf(place), await this.#checkedEnd(untilMs, options)];
     await this.#change(undefined, (roll) => ({ generations: [{ serial, generation: nextGeneration(generationOf(roll, serial), true) }], proxiesEndMs }), options);
   }
 
   /** @type {(untilMs: number, options?: Retrying) => Promise<void>} */
   async moveProxiesEnd(untilMs, options) {
-    const proxiesEndMs = checkedEnd(untilMs);
+    const proxiesEndMs = await this.#checkedEnd(untilMs, options);
     await this.#change(undefined, () => ({ proxiesEndMs }), options);
+  }
+
+  /** An edition before the fifth cannot even refuse such a write, so it would stay unsettled. @type {(untilMs: number, options?: Retrying) => Promise<number>} */
+  async #checkedEnd(untilMs, options) {
+    if (!(Number.isSafeInteger(untilMs) && untilMs > Date.now())) throw new RangeError("proxies need an end that has not passed, in milliseconds");
+    const isTaken = this.#roll.proxiesEndMs || (await this.#desk.writer.read((call) => call("GetStatus", {}), options)).edition >= 5;
+    if (!isTaken) throw new Refusal("InvalidJob", "this network takes no proxies until its keepers have finished their upgrade, so nothing was changed");
+    return untilMs;
   }
 
   /** @type {(place: number, options?: Retrying) => Promise<void>} */
@@ -374,12 +382,6 @@ function planFor(roll, plan) {
 function generationOf({ generations }, serial) {
   if (generations.get(serial) === withdrawn) throw new RangeError("this member has been revoked for good");
   return generations.get(serial) ?? 0;
-}
-
-/** @param {number} untilMs */
-function checkedEnd(untilMs) {
-  if (!(Number.isSafeInteger(untilMs) && untilMs > Date.now())) throw new RangeError("proxies need an end that has not passed, in milliseconds");
-  return untilMs;
 }
 
 /** @param {Terms[]} voters */

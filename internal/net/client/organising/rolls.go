@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -146,6 +147,23 @@ func (c *Client) MakeRoll(ctx context.Context, payer ed25519.PrivateKey, roll *a
 		return 0, err
 	}
 	return c.Settle(ctx, signed)
+}
+
+// Edition is one gateway's word on the rules that are in force.
+func (c *Client) Edition(ctx context.Context) (uint32, error) {
+	return client.Read(ctx, c.Client, func(ctx context.Context, g *client.Gateway) (uint32, error) {
+		status, err := g.Ledger.GetStatus(ctx, new(api.GetStatusRequest))
+		return status.GetEdition(), err
+	})
+}
+
+// CheckEndsProxies comes before a first proxy. An earlier edition cannot even refuse that write, so it would stay unsettled.
+func (c *Client) CheckEndsProxies(ctx context.Context) error {
+	edition, err := c.Edition(ctx)
+	if err == nil && edition < genesis.FifthEdition {
+		return api.Refuse(api.Reason_REASON_INVALID_JOB, "this network takes no proxies until its keepers have finished their upgrade, so nothing was changed")
+	}
+	return err
 }
 
 // SignChange is [client.Client.Sign] for a change to a roll, whose Registrar it fills in. The registrar may be the
