@@ -287,8 +287,8 @@ class Organiser {
     const expected = written.maxVoters ?? spec.rollSize;
     if (Number(spec.minBallots) > Number(expected)) throw new RangeError(`the poll could only fail: it needs ${spec.minBallots} ballots (minBallots), and expects at most ${expected} voters`);
     const ofRoll = spec.roll ? { rollSize: 0 } : { registrar: this.#key };
-    const questions = plan.questions.map((question, i) => ({ ...requestedQuestion(question), base: bases[i] }));
-    const request = { ...asVersion3(spec), questions, ...ofRoll, ...(bases.some(Boolean) && { version: 4 }) };
+    const questions = plan.questions.map((question, i) => ({ ...requestedQuestion(question), base: bases?.[i] }));
+    const request = { ...asVersion3(spec), questions, ...ofRoll, ...(bases && { version: 4 }) };
     return { ...request, ...detailsFor({ ...plan, language, translations, logo, partOf }, request)?.fields };
   }
 

@@ -38,7 +38,7 @@ function basesOf({ questions, present, weightDecimals = 0 }, rollWeight) {
   return bases;
 }
 
-/** Returns those fields of a JobSpec that are in units of weight, and its questions' bases. @param {Plan} plan */
+/** Returns those fields of a JobSpec that are in units of weight, and its questions' bases if any has one. @param {Plan} plan */
 export function weighingOf(plan) {
   const { voters, rollSize, maxVoters, weightDecimals = 0 } = plan;
   const one = 10 ** weightDecimals;
@@ -52,11 +52,12 @@ export function weighingOf(plan) {
   const isRanked = plan.questions.some(({ kind }) => kind === "stv");
   if (isRanked && (hasWeights || plan.groups?.length || (plan.usedBreakdowns ?? plan.breakdowns)?.length)) throw new RangeError("a poll with a transferable vote counts every ballot once, and has no groups: turn them off");
   const rollWeight = weights ? sum(weights) : !hasWeights && rollSize;
+  const bases = basesOf(plan, rollWeight);
   return {
     maxWeight,
     minWeight: unitsOf(plan.minWeight ?? 0, weightDecimals),
     quorum: quorumOf(plan, rollWeight),
-    bases: basesOf(plan, rollWeight),
+    ...(bases.some(Boolean) && { bases }),
     ...(isRanked && { unweighted: true }),
   };
 }
