@@ -1,6 +1,8 @@
 package store
 
 import (
+	"bufio"
+	"errors"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -28,7 +30,9 @@ func (t *tableSyncer) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 	f, _ := t.Disk.Create(name, category) // a failure stops the disk
 	switch base := t.PathBase(name); {
 	case strings.HasSuffix(base, ".sst") && (category == flushed || (category == compacted && t.opening.Load())):
-		return tableFile{f, t}, nil
+		return inStrides(tableFile{f, t}), nil
+	case strings.HasSuffix(base, ".sst") && category == compacted:
+		return inStrides(f), nil
 	case strings.HasPrefix(base, "MANIFEST-"):
 		listing := new(sync.WaitGroup)
 		listing.Go(func() { t.SyncDir(t.PathDir(name)) })
@@ -54,6 +58,26 @@ func (f tableFile) Close() error {
 		f.syncer.unsynced.RUnlock()
 	}()
 	return nil
+}
+
+// A stridingFile gathers what Pebble writes of a table, which comes in blocks of 4 KB. Nobody reads a table before it is closed.
+type stridingFile struct {
+	vfs.File
+	unwritten *bufio.Writer
+}
+
+func inStrides(f vfs.File) vfs.File { return stridingFile{f, bufio.NewWriterSize(f, 256<<10)} }
+
+func (f stridingFile) Write(p []byte) (int, error) { return f.unwritten.Write(p) }
+func (f stridingFile) Sync() error                 { return errors.Join(f.unwritten.Flush(), f.File.Sync()) }
+func (f stridingFile) SyncData() error             { return errors.Join(f.unwritten.Flush(), f.File.SyncData()) }
+func (f stridingFile) Close() error                { return errors.Join(f.unwritten.Flush(), f.File.Close()) }
+
+func (f stridingFile) SyncTo(length int64) (bool, error) {
+	if err := f.unwritten.Flush(); err != nil {
+		return false, err
+	}
+	return f.File.SyncTo(length)
 }
 
 type manifestFile struct {
