@@ -94,6 +94,7 @@ func TestStories(t *testing.T) {
 		{vector{Name: "five swallow it from a minute before the close", Closes: 60_000}, append(slices.Repeat([]conduct{swallows}, 5), healthy), ending{receipt, 36310, 6, 13}},
 		{vector{Name: "one dies during a pause", Closes: far, Voters: 5000}, []conduct{until(5000, pausesUntil(5000, 10_000), dead), feigns, healthy}, ending{receipt, 14320, 2, 7}},
 		{vector{Name: "both lose all that is sent for a while", Closes: far}, slices.Repeat([]conduct{until(5000, hung, healthy)}, 2), ending{receipt, 30310, 2, 2}},
+		{vector{Name: "both lose all that is sent for minutes", Closes: far}, slices.Repeat([]conduct{until(220_000, hung, healthy)}, 2), ending{receipt, 240310, 2, 8}},
 		{vector{Name: "all lie", Closes: far}, []conduct{lies, lies}, ending{"AllLied", 20, 1, 1}},
 	} {
 		story.play(story.gateways)

@@ -152,6 +152,19 @@ func TestBugSmallPollsWaitBehindAHotOnesHandshakes(t *testing.T) {
 	playSmallPolls(t, crowd.Apart)
 }
 
+// Voters come at 70% of what these gateways can take. If each replaced a stub that was unread after 30 s, none would hear an answer.
+func TestGatewaysThatAreHalfAMinuteBehindCatchUp(t *testing.T) {
+	t.Parallel()
+	o := crowd.Case{
+		Polls: []crowd.Poll{{Voters: 35000, PerSecond: 219, Closes: time.Hour}}, Gateways: 4, Lasts: 12 * time.Minute,
+		Costs: crowd.Costs{Stub: 1600 * time.Microsecond, Refused: 2 * time.Millisecond, Upload: 3200 * time.Microsecond}.Times(4),
+		Boxes: crowd.Dip(325, 0, 10*second, 55*second),
+	}.Play()[0]
+	if t.Logf("the last receipt came after %d s", len(o.Receipts)); o.Waiting > 0 {
+		t.Errorf("%d of %d voters still wait", o.Waiting, o.Came)
+	}
+}
+
 func playSmallPolls(t *testing.T, costs crowd.Costs) {
 	outcomes := usualSurge(func(c *crowd.Case) {
 		c.Costs = costs

@@ -129,9 +129,11 @@ export class Widening {
    * last request is left to it. Another would only wait behind that, and put the gateway further behind.
    * @param {Standing} gateway
    */
-  stubDue({ stub, upload, stubAt }) {
+  stubDue({ stub, upload, stubAt, unanswered }) {
     const last = stub.isUnread() ? stub : upload.isUnread() && stub.sent <= upload.sent && this.isTimed() && upload;
     if (this.#isHurried || !last) return stubAt;
-    return this.#untried.length > 0 ? this.hurryAt : last.sent + silentWaitMs;
+    if (this.#untried.length > 0) return this.hurryAt;
+    // A stub ends the one before it. With a fixed wait, gateways that were so far behind would never be heard again.
+    return last.sent + Math.min(silentWaitMs * 2 ** Math.max(unanswered - 1, 0), settledWaitMs);
   }
 }
