@@ -47,6 +47,7 @@ before this repository and is not in it.
 | [crowds-on-real-nodes](crowds-on-real-nodes.md) | why a connection waits only once, every run of a crowd, and what a ballot costs |
 | [the-lobby](the-lobby.md) | why handshakes wait outside, and the table of crowds at its real size |
 | [what-crush-lost](what-crush-lost.md) | why `crush` lost more voters than in 3.1, and how voters who were owed a receipt were lost |
+| [small-polls-in-the-lobby](small-polls-in-the-lobby.md) | how far other polls can be kept from a crowd, and why a ballot's CPU stays at 0.9 |
 | [turns-to-read](turns-to-read.md) | the stall of gateways on many cores, reproduced, and what a turn costs |
 | [gateway-3](gateway-3.md) | who a gateway awaits, its one queue, and what overload still costs |
 | [members-of-version-3](members-of-version-3.md) | when a member opens, notes and prepares, and how it learns of a moved close |

@@ -1073,3 +1073,10 @@ The nodes are now killed first. No check has changed.
 No check has changed.
 
 **Second reading.** The first is **weaker.** Its late refusal also showed that the replica had kept no sum, so it could now miss one that always adds the dealings up itself. The refusals of false slices and dealings are now checked both before and after the true answers.
+
+## The lobby's newcomers
+
+[Newcomers now have a list of their own](small-polls-in-the-lobby.md), so two tests expect another order, with the same callers and times. No second reader has seen this.
+
+- `TestALobbysCallersTakeTurnsAndItsNewestHasEveryOther` wants the newest second. It had accepted fourth, which was the fault.
+- `TestSilentConnectionsKeepNobodyInALobby` wants 2, 4, 3 in place of 2, 3, 4, since a caller is new for 5 s and not one.

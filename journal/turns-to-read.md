@@ -23,6 +23,8 @@ But turns still cost up to a quarter of the rate, and with cheap requests over h
 **A turn is now good for eight reads.** That gains 1.8 times with cheap requests, and 1.1 to 1.3 with dear ones, which is within a tenth of no turns.
 In the measured form those eight could be any time apart. Then 16,000 idle connections could all send a request at once with no turn, so in the product a turn also lapses after a millisecond.
 
+**On real gateways past their limit it first did harm:** receipts fell from 1,500 a second to under 500. Requests were let in faster, and queued at the desk's lock, where the queue could not see them. The bare server has no such lock.
+
 The yielding queue lost because it is always ready to run, so that no processor looks at the network: on three cores the median of its own calls rose from under 1 ms to 11.
 
 ## The rest of that run
@@ -30,6 +32,6 @@ The yielding queue lost because it is always ready to run, so that no processor 
 None of these has been measured by itself.
 
 - **Every gateway read the log at the leader.** Now more than eight share the replicas evenly. Fewer stay, since one that reads at a stalled follower is a second late with its receipts and its beat. A box began at a random replica, and now begins at its own keeper's.
-  By our count the log explains only 140 of the leader's 530 MB a second, if the boxes were spread. We did not find the rest.
+  By our count the log explains only 140 of the leader's 530 MB a second. A later run showed that the lab counted each byte about three times.
 - **`GetFates`.** A gateway asked three replicas each second about every voter who lingered, in case another had refused them for good. Only a seal needs that, so it now begins 30 s before the earliest close.
 - **Voters went on to nine gateways** from 165 s, which we had put down to late receipts. It is when [the close came near](voters-wait-at-two.md), and is as designed.
