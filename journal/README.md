@@ -229,6 +229,7 @@ before this repository and is not in it.
 | [standing-rolls](standing-rolls.md) | a roll in the organiser's store, stale copies, and ten million members |
 | [election-of-contests](election-of-contests.md) | launching many polls once, finding them again, one ballot for a member, and moves between constituencies |
 | [elections-in-the-console](elections-in-the-console.md) | an election as one row, paying once after a restore, the certificate, forecasts of withheld groups, and a lock in JavaScript |
+| [paper](paper.md) | striking off only after the close, a request that says it takes paper, and what paper does to quorums, minimums and weights |
 | [trial-of-an-election](trial-of-an-election.md) | an election run from the guide by a stranger, by command and on the page, under faults |
 | [trial-of-the-unions-election](trial-of-the-unions-election.md) | 12,000 members from import to certificate in the console, under faults; weights, proxies and the lock in JavaScript |
 | [a-meetings-pages](a-meetings-pages.md) | how 500 open pages learn of a motion, and which poll a link means |

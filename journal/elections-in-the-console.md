@@ -61,4 +61,4 @@ We blamed the first on tests that shared those cores, and the second showed that
 
 ## Paper was not built
 
-Striking a member off while the election is open means a new generation whose link is held back, on every road by which a link leaves. That shuts them out of the roll's other polls too. It needs a decision before it needs code.
+Striking a member off while the election is open means a new generation whose link is held back, on every road by which a link leaves. That shuts them out of the roll's other polls too. It needs a decision before it needs code, which [was made later](paper.md).

@@ -52,6 +52,6 @@ Pictures are PNG or JPEG, known by their first bytes. SVG can hold scripts and f
 | Totals in the log | The log would seem to vouch for them |
 | **A signed file, held against the sealed rows** | **Chosen.** It proves that nobody counts both ways, and is the same whenever the paper came |
 
-To strike somebody off while the election is open, raise their generation with `unless_voted_in`, and hold the new link back until its end. Until then they cannot vote online in the roll's other polls either.
+The tools [came later](paper.md), and strike off only after the close. To strike somebody off while the election is open, raise their generation with `unless_voted_in`, and hold the new link back until its end. Until then they cannot vote online in the roll's other polls either.
 The registrar could sign two different returns, so a certificate should name the file. Only picks and motions take paper: other kinds' counters could be added, but not counted by hand.
 Both audits gave the same verdicts on 13 returns and 15 false details, and on 8 histories of a contest.

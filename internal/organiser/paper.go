@@ -200,7 +200,7 @@ func (s *PaperDesk) senders() (senders []Sender, _ error) {
 }
 
 // ErrNoList is for a step that comes after [PaperDesk.StrikeOff].
-const ErrNoList = Problem("Nobody has been struck off yet. Give the list of those who sent a paper first, even if it is empty.")
+const ErrNoList = Problem("Nobody has been struck off yet. Give the list of those who sent a paper first, even if it names nobody.")
 
 // A PaperState is how far the adding of paper has come.
 type PaperState struct {

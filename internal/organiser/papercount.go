@@ -49,7 +49,7 @@ func countOf(contest election.Contest, struck []*api.Paper_Voter, earlier *api.P
 	decimals := count.Decimals(spec.WeightDecimals)
 	voters, weight := records.StruckOffIn(spec, struck)
 	figure := func(units uint64, decimals count.Decimals) string {
-		if earlier == nil && voters > 0 {
+		if earlier == nil {
 			return ""
 		}
 		return roll.FormatWeight(units, decimals)
@@ -79,12 +79,15 @@ func countOf(contest election.Contest, struck []*api.Paper_Voter, earlier *api.P
 }
 
 // read holds a count to its blank form, so that no total goes to another option, and none that was forgotten is taken for 0.
+// Only a contest in which nobody is struck off may be left blank.
 func (c PaperCount) read(form PaperCount, job *api.Job) (*api.Paper_Contest, error) {
 	decimals := count.Decimals(job.Spec().WeightDecimals)
 	var first error
 	figure := func(what string, typed *string, decimals count.Decimals) uint64 {
 		if typed == nil || strings.TrimSpace(*typed) == "" {
-			first = cmp.Or(first, fmt.Errorf("there is no figure for %s; write 0 for none", what))
+			if form.StruckOff > 0 {
+				first = cmp.Or(first, fmt.Errorf("there is no figure for %s; write 0 for none", what))
+			}
 			return 0
 		}
 		units, err := roll.ParseWeight(*typed, decimals)

@@ -38,8 +38,9 @@ type Status struct {
 	Roll string `json:"roll,omitempty"`
 	// Locked says that the result is for the organiser alone, and so for no room's screen.
 	Locked bool `json:"locked,omitempty"`
-	// HasPaper says that paper ballots have been added to an election's results.
-	HasPaper bool `json:"has_paper,omitempty"`
+	// TakesPaper says that its turnout is only the online one, and HasPaper that paper ballots have been added to an election's results.
+	TakesPaper bool `json:"takes_paper,omitempty"`
+	HasPaper   bool `json:"has_paper,omitempty"`
 	// Resaving says that the archive lacks the release, and will soon have it.
 	Resaving bool `json:"resaving,omitempty"`
 	// Page is the public page, for sharing.
@@ -109,7 +110,7 @@ func summaryOf(p *Poll) Status {
 		OpensMs: spec.GetOpensMs(), Moves: organising.Moves(job), NewsMs: newsMs(p), Locked: p.IsLocked(), Resaving: archiveAwaitsRelease(p),
 		MarkedAside: p.MarkedAside,
 	}
-	s.HasPaper = p.Election.Paper != ""
+	s.TakesPaper, s.HasPaper = spec.GetPaper(), p.Election.Paper != ""
 	s.Quorum, s.MaySetAside, s.SetAside = quorumOf(p), spec.GetMaySetAside(), job.WasSetAside()
 	if s.SetAside {
 		s.Failure = "You set it aside, so its votes were never opened and nothing is decided."

@@ -3,6 +3,8 @@ package electioncmd_test
 import (
 	"crypto/sha256"
 	"fmt"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -80,6 +82,11 @@ func TestPaperIsAddedAndNobodyCountsBothWays(t *testing.T) {
 	sign := fmt.Sprintf("election paper %d count.yaml", id)
 	u.Write("count.yaml", "[]")
 	u.Refused(command.ExitUsage, "election strike", sign)
+	u.Write("nobody.csv", "name")
+	u.Says(fmt.Sprintf("election strike %d nobody.csv", id), "Struck off: 0 members")
+	u.Run(fmt.Sprintf("election paper %d paper-%[1]d-count.yaml -o none.json", id))
+	u.Says(fmt.Sprintf("election results %d --paper none.json", id), "Nobody wins: the quorum was not met", "Elected: Chen")
+	os.Remove(filepath.Join(u.Dir, fmt.Sprintf("paper-%d-count.yaml", id)))
 	u.Write("slip.csv", "name,No\nMember E,105\n")
 	u.Refused(command.ExitUsage, "names another member", fmt.Sprintf("election strike %d slip.csv", id))
 	u.Says(strike, "Struck off: 5 members", "Member B (101) voted online", "Member D (103) voted online", "Member L (111) was not a member")
@@ -131,4 +138,21 @@ func TestPaperIsAddedAndNobodyCountsBothWays(t *testing.T) {
 	for _, line := range []string{results, "election audit " + folder, "election certificate " + folder} {
 		u.Refused(command.ExitCheckFailed, "did not sign", line)
 	}
+}
+
+func TestPaperDoesNotReviveAContestThatFailed(t *testing.T) {
+	u := newUnion(t, 6, "North", "South")
+	u.Write("election.yaml", twoSeats+"earliest-close: 0s\nmin-ballots: 1\npaper: true\n")
+	made := u.ask(create)
+	id := made.Polls[0]
+	u.Run(fmt.Sprint("poll cancel ", made.Polls[2]))
+	u.Run("vote " + u.passes("links.csv")[0] + " Ada Chen")
+	u.Run(fmt.Sprint("election close ", id))
+	u.Try(fmt.Sprintf("election results %d --wait", id)) // which fails for the South
+	u.Write("sent.txt", "m1@example.org\nm3@example.org\n")
+	u.Says(fmt.Sprintf("election strike %d sent.txt", id), "Struck off: 2", `"Seat for the South" has no online result`)
+	u.Write("count.yaml", filled(u.Read(fmt.Sprintf("paper-%d-count.yaml", id)), 2, 0, 2, "", "", ""))
+	u.Run(fmt.Sprintf("election paper %d count.yaml", id))
+	u.Run(fmt.Sprint("election export ", id))
+	u.Says(fmt.Sprint("election certificate election-", id), "1 online, 2 on paper", "1 online, 0 on paper", "No result", "The audit passed")
 }

@@ -31,6 +31,7 @@ type pollView struct {
 	Moves           resultview.CloseMoves `json:"close_moves,omitempty"`
 	Changes         uint32                `json:"changes,omitempty"`
 	HasLock         bool                  `json:"has_lock,omitempty"`
+	TakesPaper      bool                  `json:"takes_paper,omitempty"`
 	Roll            uint64                `json:"roll_id,omitempty"`
 	For             string                `json:"for,omitempty"`
 	Ended           time.Time             `json:"ended,omitzero"`
@@ -98,7 +99,7 @@ func newPollView(job *api.Job) pollView {
 	earliest, latest := spec.CloseRange()
 	v.Opens, v.EarliestClose, v.LatestClose = display.LedgerTime(spec.GetOpensMs()), display.LedgerTime(earliest), display.LedgerTime(latest)
 	v.Moves, v.Changes, v.Roll = organising.Moves(job), spec.GetChanges(), spec.GetRoll()
-	if v.HasLock = spec.Locked(); spec.GetElectorate() != nil {
+	if v.HasLock, v.TakesPaper = spec.Locked(), spec.GetPaper(); spec.GetElectorate() != nil {
 		v.For = plan.DescribeElectorate(spec)
 	}
 	if v.Opens.After(v.Opened) { // when it got its key is then of no interest
@@ -167,6 +168,9 @@ func (v pollView) WriteText(w io.Writer) {
 		}
 		for _, move := range v.Moves.Sentences() {
 			fmt.Fprintf(w, "Moved\t%s\n", move)
+		}
+		if v.TakesPaper {
+			fmt.Fprintln(w, "Paper\tadded after the close, but not that of a member who votes online")
 		}
 		if v.HasLock {
 			fmt.Fprintln(w, "Result\tlocked unless its organiser has released it")

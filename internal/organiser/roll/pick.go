@@ -10,6 +10,9 @@ import (
 // Under headings, a row goes by its member number, or else its address, or else its name. The headings are those of the roll's first
 // file or of our exports. With none, each row is one cell that has any of the three. No row is passed over, since a member would lose their vote.
 func (s *Sheet) Pick(members Roll, first Columns) (places []int, _ error) {
+	if len(s.Rows) == 0 {
+		return nil, refuse(0, "if it is meant to name nobody, give it just the heading name", "the list is empty, as after an export that failed")
+	}
 	d, layout, rows := newDirectory(members), Layout{}, s.Rows
 	var problems Problems
 	var width int

@@ -17,7 +17,7 @@ func TestAListNamesMembersOrIsRefused(t *testing.T) {
 		{MemberNo: "4", Name: "Cy Day"}, // who has left
 	}
 	for list, want := range map[string]string{
-		"":                                     "[]",
+		"":                                     "is empty",
 		"Number\n":                             "[]",
 		"7\r\nZOE@example.org\r\n\r\ncy day\n": "[0 2 3]",
 		"Papers\n\nNumber;Name\n1.234;\n;Zoe\u0308 Roy\n4;Cy Day":  "[1 2 4]",

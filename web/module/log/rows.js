@@ -23,14 +23,24 @@ function bigEndian(value, size) {
 }
 
 /**
- * Checks that a proved event acknowledges a row. Returns the RowProof as the API would spell it.
+ * Checks that a proved event acknowledges a row.
+ * @param {Message} event
+ * @param {Message} proof
+ */
+export function checkRow({ index, bundled }, { row: { job, serial, generation, turn, cell, weight, digest }, leaf = 0, place, path }) {
+  const bytes = concat(bigEndian(job, 8), bigEndian(serial, 4), bigEndian(generation, 4), bigEndian(turn, 1), bigEndian(cell, 4), bigEndian(weight, 8), fromHex(digest));
+  if (BigInt(leaf) !== index || !bundled || !isUnder(fromBase64(bundled.root), bundled.rows, bytes, place, path)) throw new Error(`event ${index} does not have this row`);
+}
+
+/**
+ * Does that, and returns the RowProof as the API would spell it.
  * @param {Message} event
  * @param {Message} proof
  * @returns {Message}
  */
-export function provedRow({ index, bundled }, { row: { job, serial, generation, turn, cell, weight, digest }, leaf = 0, place, path }) {
-  const bytes = concat(bigEndian(job, 8), bigEndian(serial, 4), bigEndian(generation, 4), bigEndian(turn, 1), bigEndian(cell, 4), bigEndian(weight, 8), fromHex(digest));
-  if (BigInt(leaf) !== index || !bundled || !isUnder(fromBase64(bundled.root), bundled.rows, bytes, place, path)) throw new Error(`event ${index} does not have this row`);
+export function provedRow(event, proof) {
+  checkRow(event, proof);
+  const { row: { job, serial, generation, turn, cell, weight, digest }, leaf = 0, place, path } = proof;
   return decode("RowProof", encode("RowProof", { row: { job, serial, generation, turn, cell, weight, digest }, leaf, place, path }));
 }
 

@@ -3,7 +3,7 @@
 import { concat, fromBase64, fromHex, toBase64, utf8 } from "../bytes.js";
 import { isSignedBy, sign } from "../crypto/signature.js";
 import { encode } from "../log/encode.js";
-import { provedRow } from "../log/rows.js";
+import { checkRow } from "../log/rows.js";
 import { unitsOf } from "../numbers.js";
 import { meetsLimits, questionsOf, rollSizeOf } from "../records.js";
 import { checked, Refusal } from "../refusal.js";
@@ -31,9 +31,9 @@ function votersOf(writer, job, options) {
       checked(() => {
         const events = new Map((rows.length > 0 ? writer.network.evidence.eras.events(proof) : []).map((/** @type {any} */ event) => [event.index, event]));
         for (const one of rows) {
-          const { row } = provedRow(events.get(BigInt(one.leaf ?? 0)), one);
-          if (Number(row.job) !== Number(job.id) || Number(one.leaf ?? 0) < fromLeaf) throw new Error(`a row is not of poll ${job.id}, or of this page`);
-          voters.add(row.serial ?? 0);
+          checkRow(events.get(BigInt(one.leaf ?? 0)), one);
+          if (Number(one.row.job) !== Number(job.id) || Number(one.leaf ?? 0) < fromLeaf) throw new Error(`a row is not of poll ${job.id}, or of this page`);
+          voters.add(Number(one.row.serial ?? 0));
         }
       });
       const mayGoOn = rows.length > 0 && Number(next) > Number(rows.at(-1).leaf ?? 0);

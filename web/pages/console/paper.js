@@ -43,13 +43,13 @@ function sendersCard(id, { has_list, struck_off, set_aside, all_set_aside }) {
     faults,
     h("div.actions",
       may("run") && filePicker("senders", has_list ? "" : ".primary", has_list ? "Replace the whole list" : "Choose the list", ".csv,.tsv,.txt,.xlsx", strike),
-      may("run") && !has_list && button("no-paper", "", "No paper came", () => strike(new Blob([]))),
+      may("run") && !has_list && button("no-paper", "", "No paper came", () => strike(new Blob(["name"]))),
       has_list && button("save-senders", "", "Save it, with each one's fate", () => save(`${id}/paper/senders`, undefined))));
 }
 
 /** @type {(contest: Count, i: number) => HTMLElement} */
 function countFields(contest, i) {
-  const figure = { inputmode: "decimal", autocomplete: "off", required: true, disabled: !may("run") };
+  const figure = { inputmode: "decimal", autocomplete: "off", required: contest.struck_off > 0, disabled: !may("run") };
   const [edit, isWeighted] = [editing(contest, `paper${i}`), contest.weight !== undefined];
   return h("fieldset.part.stack.tight", h("legend", quoted(contest.contest)),
     h("p.muted.small", `${count(contest.struck_off, "voter is", "voters are")} struck off`, isWeighted ? `, of weight ${contest.struck_weight}. Give each total as a weight.` : ".",

@@ -70,7 +70,7 @@ export async function progressOf(poll, readResult) {
     return [
       answersCard({ ...result, voters, close_moves }, asked),
       result.questions.filter((/** @type {{kind: string}} */ { kind }) => kind === "motion").map((/** @type {any} */ question) => chart(question, result.weight, {}, () => {})),
-      result.unproved ? notice("warn", "These figures come without proofs") : h("p.muted", { id: "checked" }, "✓ Its proofs are checked. Anyone can check them again at ", h("code", poll.page)),
+      result.unproved ? notice("warn", "These figures come without proofs") : h("p.muted", { id: "checked" }, `✓ Its ${result.paper ? "online votes' " : ""}proofs are checked. Anyone can check them again at `, h("code", poll.page)),
     ];
   }
   const [tone, word] = stage !== "open" ? ["work", "Closed. Counting…"] : isClosing(poll) ? ["warn", "Closing now"] : ["busy", "Voting is open"];
