@@ -195,3 +195,7 @@ A carrier on a slow machine then sets its shard's pace: in the second run the ho
 | The same, with the boxes stopped for 20 ms in every 30, at 899ef253 | 8.8, 7.8, 7.2 | 9.5, 7.3, 8.8 | The pauses doubled a poll's cost at the boxes, and other work shared the cores |
 
 `federation-tenth` was not run beside version 3.1, for want of a quiet machine.
+
+## The fourth run
+
+5. **Polls are now spread over a shard's boxes, a shard that lags no longer yields, and watches are cheaper. Does that give 20 s?** And are fewer voters lost, now that the lab's client remembers every poll's route? The cluster is as for the third run.
