@@ -46,9 +46,9 @@ func (b *Backlog) Run(ctx context.Context) {
 	})
 }
 
-// Runnable counts the goroutines that wait for a processor.
+// Runnable counts the goroutines that wait for a processor, or only for a [Mutex].
 func Runnable() int {
 	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	metrics.Read(sample)
-	return int(sample[0].Value.Uint64())
+	return int(sample[0].Value.Uint64()) + int(lockedOut.Load())
 }

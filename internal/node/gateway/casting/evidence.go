@@ -128,7 +128,7 @@ func (d *desk) doubtsLink(link logbook.Door) bool {
 }
 
 // isDeaf reports whether a voter's silence may be the network's.
-func (d *desk) isDeaf() bool { return d.losesBeats() || !time.Now().After(d.deafUntil) }
+func (d *desk) isDeaf() bool { return d.isOutOfTouch() || !time.Now().After(d.deafUntil) }
 
 // mindReach gives voters as long to come back as they were cut off, up to V. Their tries, like TCP's, have grown that far apart.
 func (d *desk) mindReach() {

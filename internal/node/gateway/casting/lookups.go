@@ -41,7 +41,7 @@ func (d *desk) lookUp(need Need, number uint64) (end func(error)) {
 		failed := api.ReasonOf(err) == api.Reason_REASON_UNAVAILABLE
 		hindered := failed || d.nowMs()-l.BeganMs() >= d.env.Beat.Milliseconds()
 		d.tick()
-		if d.book.LookedUp(l, err == errPastCopy || (failed && d.losesBeats()) || (hindered && d.keepersWereLate(number, l))); hindered {
+		if d.book.LookedUp(l, err == errPastCopy || (failed && d.isOutOfTouch()) || (hindered && d.keepersWereLate(number, l))); hindered {
 			d.doubt(number, l)
 		}
 	}

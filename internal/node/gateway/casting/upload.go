@@ -31,6 +31,7 @@ type upload struct {
 	from    limit.Caller
 
 	front []byte
+	read  int64
 	slow  *time.Timer
 	ended atomic.Bool
 }
@@ -42,7 +43,8 @@ func (u *upload) Read(buffer []byte) (n int, err error) {
 			err = cmp.Or(u.admit(), err)
 		}
 	}
-	if err != nil {
+	// Over HTTP/2 the last bytes come with no error, and nobody reads on.
+	if u.read += int64(n); err != nil || u.read == u.request.ContentLength {
 		if u.ended.Store(true); u.slow != nil {
 			u.slow.Stop()
 		}
