@@ -145,3 +145,4 @@ That would allow some 30,000 reads a second, which is about what came. A place f
 **The question, written before the cluster.** [Turns are now given earlier](the-lobby.md#turns-that-waited-for-a-timer). Does a gateway of eight cores now fill them, and does it take the 1,650 ballots a second that `nation` asks of it?
 One machine never showed the stall in full. Two gateways, with the same 512 connections each and a ramp to 3,200 a second each, should say, on 100 cores.
 They were asked again, on new machines, once a turn was good for eight reads.
+Those runs showed thousands of requests waiting at one lock, so a third cluster asks what it gains to mend that.
