@@ -146,3 +146,7 @@ That would allow some 30,000 reads a second, which is about what came. A place f
 One machine never showed the stall in full. Two gateways, with the same 512 connections each and a ramp to 3,200 a second each, should say, on 100 cores.
 They were asked again, on new machines, once a turn was good for eight reads.
 Those runs showed thousands of requests waiting at one lock, so a third cluster asks what it gains to mend that.
+
+## Half
+
+**The question, written before the cluster.** Does half of `nation` pass the checker with half of its gateways and shards? The two gateways do not predict that the whole meets its p99. They had no faults, no false proofs and a short log, so they cannot say more.
