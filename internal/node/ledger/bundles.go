@@ -43,7 +43,7 @@ func (n *node) screen(ctx context.Context, command *rulespb.Command) (*api.Outco
 	return reads.LookUp(ctx, n.reads, func() (*api.Outcome, bool, error) {
 		outcome, err := n.state.Check(ctx, command, n.replica.Now())
 		if outcome == nil && err == nil {
-			err = n.checker.Check([]*rulespb.Command{command}, n.state)[0]
+			err = n.checker.Screen(command, n.state)
 		}
 		return outcome, err == nil, err
 	})
