@@ -36,6 +36,7 @@ before this repository and is not in it.
 | [elections](elections.md) | contests, and formats for an election, its languages, skips, pictures and paper |
 | [work-at-the-boxes](work-at-the-boxes.md) | how dealings and shares reach the ledger through a box, and why the first build collapsed under overload |
 | [the-cost-of-a-close](the-cost-of-a-close.md) | the messages that a close can do without, the line's places, and what stands between it and its limit |
+| [shards-in-step](shards-in-step.md) | which box a poll prefers, why a shard with a dead box ended last, and what the leader pays for a close |
 | [keys-under-overload](keys-under-overload.md) | why edition 5 made fewer keys than 3.1 on full processors, and where a close spends them |
 | [cheaper-keys](cheaper-keys.md) | huge pages, faster hashing and shorter queues; why the rest of a key is flat |
 | [twenty-thousand-open](twenty-thousand-open.md) | requests beside a long line, and a replica's locks and garbage at a large close |

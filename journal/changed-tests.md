@@ -1080,3 +1080,14 @@ No check has changed.
 
 - `TestALobbysCallersTakeTurnsAndItsNewestHasEveryOther` wants the newest second. It had accepted fourth, which was the fault.
 - `TestSilentConnectionsKeepNobodyInALobby` wants 2, 4, 3 in place of 2, 3, 4, since a caller is new for 5 s and not one.
+
+## The order of boxes, and stuck polls
+
+| Test | Change |
+|---|---|
+| Four that strike or silence a poll's first box, and the outside check's `homeOf` | They find it by the new order. `TestAPieceGoesToTheNextBoxOnlyWithoutProgress` has a poll that prefers the same box as before |
+| `TestBugAPollsTurnComesAfterItsMembersFiveSeconds` | It passes unchanged, under a new name. A new expected failure has the larger cases |
+| `TestOnlyIdleMachinesLetMorePollsPastStuckOnes`, now `TestIdleMachinesLetMorePollsPastStuckOnesSooner` | On busy machines it wants a wait of 3 s, where it wanted 5 |
+| `decryptTogether`, the model of four tests of the seat | Each poll has its own number, and each seat its own seed. With one of each, all acted alike, so that none or all could miss. Processors, times and limits are as they were, and the expected failure still fails |
+
+These have had no second reading.

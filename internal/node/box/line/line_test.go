@@ -148,7 +148,7 @@ func waitBehind(stuck int, busy bool) (wait time.Duration) {
 	}
 }
 
-func TestOnlyIdleMachinesLetMorePollsPastStuckOnes(t *testing.T) {
+func TestIdleMachinesLetMorePollsPastStuckOnesSooner(t *testing.T) {
 	if few, many, busy := waitBehind(300, false), waitBehind(1000, false), waitBehind(100, true); few != brisk || many != 2*brisk || busy != hush {
 		t.Errorf("a poll waits %v behind 300, %v behind 1,000, and on busy machines %v behind 100", few, many, busy)
 	}
