@@ -24,6 +24,7 @@ But turns still cost up to a quarter of the rate, and with cheap requests over h
 In the measured form those eight could be any time apart. Then 16,000 idle connections could all send a request at once with no turn, so in the product a turn also lapses after a millisecond.
 
 **On real gateways past their limit it first did harm:** receipts fell from 1,500 a second to under 500. Requests were let in faster, and queued at the desk's lock, where the queue could not see them. The bare server has no such lock.
+With a slower pace of pauses they were back at 1,460, and with that lock counted too at 1,520, each in one run. So on real gateways the eight reads have no gain of their own that has been shown.
 
 The yielding queue lost because it is always ready to run, so that no processor looks at the network: on three cores the median of its own calls rose from under 1 ms to 11.
 
