@@ -100,7 +100,7 @@ func TestAUnionsOwnExportFromImportToProxies(t *testing.T) {
 	}
 	s.Refused(command.ExitRefused, "Revoked", "vote --poll 2 "+first["003"]["link"]+" Ada")
 	s.Refused(command.ExitUsage, "Marie Roy (003)", "vote --poll 2 --for 004 "+proxy["holders_link"]+" Bram")
-	s.Run("vote --poll 2 --for 003 " + proxy["holders_link"] + " Bram")
+	s.Run("vote --poll 2 --for 3 " + proxy["holders_link"] + " Bram")
 	s.Refused(command.ExitRefused, "AlreadyVoted", "vote --save-in other --poll 2 "+proxy["link"]+" Ada")
 	s.Run("vote --poll 2 " + proxy["holders_link"] + " Ada")
 	s.Says("roll proxy 1 --end --credentials back.csv", "No proxy is held")

@@ -12,6 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
 // namesOf has a giver's member number if the link gives one, and otherwise their voter number. With both, one could be taken for the other.
@@ -42,7 +43,7 @@ func (b *booth) actFor(who string) error {
 	}
 	meant := slices.DeleteFunc(slices.Clone(b.held), func(proxy organising.Proxy) bool {
 		name, number := namesOf(proxy)
-		return who == "" || !slices.ContainsFunc([]string{name, number, giverOf(proxy)}, func(s string) bool { return strings.EqualFold(s, who) })
+		return who == "" || !(roll.IsSameNumber(number, who) || strings.EqualFold(name, who) || strings.EqualFold(giverOf(proxy), who))
 	})
 	if len(meant) != 1 {
 		return command.WithHint(command.Usagef("%q is not one giver of this link's proxies", who), "nothing was cast; give the name or number of one of %s", b.givers())

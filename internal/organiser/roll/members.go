@@ -40,6 +40,9 @@ func numberKey(number string) string {
 	return "№" + fold(number)
 }
 
+// IsSameNumber reports whether two spellings are of one member number.
+func IsSameNumber(a, b string) bool { return numberKey(a) == numberKey(b) }
+
 // memberNo keeps a cell as it was written, so that flat 1.200 stays so in a letter, but for a mark that it is text.
 func (r *reading) memberNo(row Row) string {
 	cell := row.Cell(r.layout.Member)
