@@ -64,6 +64,7 @@ function conclusion(report) {
   if (report.poll.failure) return "The poll failed, by the rules. It has no result.";
   if (report.locked) return "The poll passes so far. Its result is locked, and can be checked once its organiser releases it.";
   if (report.quick) return "The poll passes a quick audit. Only a full one establishes its result.";
+  if (report.poll.takesPaper) return "The poll passes. Its online figures are the sum of the acknowledged ballots. It takes paper too, so they decide nothing alone.";
   return "The poll passes. Its result is established: it is the sum of the acknowledged ballots.";
 }
 

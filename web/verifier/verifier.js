@@ -122,7 +122,7 @@ async function summary(poll, { verdict, checks, findings }, quick) {
   const { record, failure, turnout, count } = poll;
   const signers = record.final.batchesSigned.map((batches, i) => ({ member: i + 1, operator: hex(poll.operator(i + 1) ?? []), batches }));
   return {
-    poll: { poll: Number(record.id), title: poll.spec.title, failure, ballots: turnout.ballots, weight: turnout.weight },
+    poll: { poll: Number(record.id), title: poll.spec.title, ...(poll.spec.paper && { takesPaper: true }), failure, ballots: turnout.ballots, weight: turnout.weight },
     verdict,
     established: verdict === "ok" && !quick && !failure && !poll.isLocked,
     ...(poll.isLocked && { locked: true }),
