@@ -1,6 +1,9 @@
 package organiser
 
-import "github.com/quorumglass/quorumglass/internal/organiser/roll"
+import (
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
+)
 
 // KeepColumns notes how the latest file of the whole roll was read.
 func (r *Register) KeepColumns(columns roll.Columns) error {
@@ -19,4 +22,25 @@ func (r *Register) Columns() (roll.Columns, error) {
 // IsWeighted reports whether any member's weight is other than 1.
 func (r *Register) IsWeighted() (bool, error) {
 	return r.db.Members.AnyWeighsOtherThan(r.decimals.One()) // a register has one roll
+}
+
+// columnsOf returns how a standing roll's file was read. A register keeps that, and a console the file itself.
+func (d *Desk) columnsOf(front string) (none roll.Columns, _ error) {
+	p, err := d.db.Polls.Get(front)
+	if err != nil {
+		return none, err
+	}
+	if p.Columns != nil {
+		return *p.Columns, nil
+	}
+	file, err := d.db.Files.Get(front, store.RollFile)
+	if file == nil {
+		return none, err
+	}
+	sheet, err := roll.Parse(file)
+	if err != nil {
+		return none, err
+	}
+	sheet.DropTitles()
+	return sheet.Columns(layoutOf(p.Reading)), nil
 }

@@ -110,11 +110,13 @@ func (s *PaperDesk) membersAtClose() (members []Member, first roll.Columns, err 
 	err = s.desk.db.Transact(func(tx *store.Tables) error {
 		p, err := tx.Polls.Get(p.ID)
 		if err == nil {
-			first = *cmp.Or(p.Columns, &first)
 			members, err = tx.History.MembersAt(p, revision)
 		}
 		return err
 	})
+	if err == nil {
+		first, err = s.desk.columnsOf(p.Standing.Front)
+	}
 	return members, first, err
 }
 
@@ -197,6 +199,13 @@ func (s *PaperDesk) senders() (senders []Sender, _ error) {
 		return nil, err
 	}
 	return senders, json.Unmarshal(file, &senders)
+}
+
+// Version changes with the list, and with the return.
+func (s *PaperDesk) Version() (string, error) {
+	list, err := s.desk.db.Files.Get(s.holder, store.SendersFile)
+	signed, unread := s.desk.db.Files.Result(s.holder, paperForm)
+	return fmt.Sprintf("%x", sha256.Sum256(slices.Concat(list, signed))), cmp.Or(err, unread)
 }
 
 // ErrNoList is for a step that comes after [PaperDesk.StrikeOff].

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/chromedp/chromedp"
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
@@ -36,8 +37,8 @@ func TestASecretaryAddsPaperBallots(t *testing.T) {
 	o.visit("#/")
 	o.click("#new-election")
 	o.await("h1", "Untitled election")
-	o.upload("file", file("union.csv", "Email;Region", 0, size, func(i int) string { return fmt.Sprintf("%s;Zone %d", member(i), i%2) }))
-	o.fill("column-group", "2")
+	o.upload("file", file("union.csv", "Email;Region;Card", 0, size, func(i int) string { return fmt.Sprintf("%s;Zone %d;%d", member(i), i%2, 1000+i) }))
+	o.fill("column-group", "2", "column-member", "3")
 	o.await("#import", "Zone 1")
 	o.await("#import", "Next: contests")
 	o.click("#import a.primary", "#add-contest", "#more")
@@ -65,13 +66,23 @@ func TestASecretaryAddsPaperBallots(t *testing.T) {
 
 	papers := max(6, size/10)
 	o.click("#to-paper")
+	o.await("#senders", "")
+	colleague := o.browser.open(t, desktop, evaluate[string](o.tab, "location.href"))
+	colleague.await("#senders", "")
+
 	o.upload("senders", file("slip.csv", "E-mail", size-1, size+1, member))
 	o.await("#paper-faults", "Row 3")
 	o.timed("strike off", func() {
-		o.upload("senders", file("sent.csv", "E-mail", 2, 4+papers, member))
+		o.upload("senders", file("sent.csv", "Card", 2, 4+papers, func(i int) string { return fmt.Sprint(1000 + i) }))
 		o.await("#struck-off", "struck off")
 	})
 	o.await("#set-aside", member(3))
+
+	colleague.upload("senders", file("others.csv", "email", size-2, size, member))
+	colleague.await("body", "or by somebody else")
+	colleague.do(chromedp.Reload())
+	colleague.fill("paper0-papers", "1", "paper0-q0-o0-total", "1", "paper0-q0-o1-total", "0", "paper1-papers", "0", "paper1-q0-o0-total", "0", "paper1-q0-o1-total", "0")
+
 	if fates := o.downloaded("#save-senders", "paper-senders.csv"); strings.Count(fates, "set aside: voted online") != 2 || strings.Count(fates, ",count") != papers {
 		t.Errorf("the senders are:\n%.1000s", fates)
 	}
@@ -86,6 +97,9 @@ func TestASecretaryAddsPaperBallots(t *testing.T) {
 		o.await("#outcomes", "Elected: <b>Bram</b>")
 	})
 	o.await("#outcomes", "Nobody wins: the quorum was not met")
+
+	colleague.click("#sign-paper", "#confirm")
+	colleague.await("dialog", "or by somebody else")
 
 	report := o.opened("#report")
 	report.await("main", fmt.Sprintf("This combines 3 online and %d on paper", papers))
@@ -184,7 +198,7 @@ func TestTheModuleAddsPaperBallots(t *testing.T) {
 	}
 	run("election", "export", "2", "-o", dir)
 	run("election", "audit", dir)
-	if output, err := exec.Command("node", "../verifier/audit.mjs", filepath.Join(dir, "poll-2.zip"), "--genesis", n.GenesisPath, "--paper", paper).CombinedOutput(); err != nil {
+	if output, err := exec.Command("node", "../verifier/audit.mjs", filepath.Join(dir, "poll-2.zip"), "--genesis", n.GenesisPath, "--paper", paper).CombinedOutput(); err != nil || !strings.Contains(string(output), "decide nothing alone") {
 		t.Errorf("the second verifier: %v: %s", err, output)
 	}
 }

@@ -46,6 +46,7 @@ type Demo struct {
 // A Console has either a token or an entrance.
 type Console struct {
 	saver      saver
+	paperSaver saver // apart, since signing waits for the network
 	authoriser authoriser
 	// desk is in nobody's hands. A route has its caller's.
 	desk     *organiser.Desk

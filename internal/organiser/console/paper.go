@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -15,8 +16,10 @@ import (
 func (c *Console) paperRoutes() []route {
 	return []route{
 		reads(staff.Read, "/api/polls/{poll}/paper", paperState),
-		does(staff.Run, "PUT /api/polls/{poll}/paper/senders", loggedByTheDesk, strikeOff),
-		does(staff.Run, "PUT /api/polls/{poll}/paper/count", loggedByTheDesk, taking(func(r call, counts []organiser.PaperCount) error { return r.desk.AddPaper(r.ctx, r.poll, counts) })),
+		does(staff.Run, "PUT /api/polls/{poll}/paper/senders", loggedByTheDesk, c.overPaper(strikeOff)),
+		does(staff.Run, "PUT /api/polls/{poll}/paper/count", loggedByTheDesk, c.overPaper(taking(func(r call, counts []organiser.PaperCount) error {
+			return r.desk.AddPaper(r.ctx, r.poll, counts)
+		}))),
 		gives(staff.Read, "/files/{poll}/paper/senders", func(w http.ResponseWriter, r call) error {
 			desk, err := r.desk.Paper(r.poll)
 			if err != nil {
@@ -36,6 +39,26 @@ func (c *Console) paperRoutes() []route {
 	}
 }
 
+// overPaper refuses a page that has not seen the latest list and count. It would undo a colleague's, or sign its totals for their list.
+func (c *Console) overPaper(save endpoint) endpoint {
+	return func(r call) (any, error) {
+		c.paperSaver.mu.Lock()
+		defer c.paperSaver.mu.Unlock()
+		desk, err := r.desk.Paper(r.poll)
+		if err != nil {
+			return nil, err
+		}
+		stored, err := desk.Version()
+		if err != nil {
+			return nil, err
+		}
+		if r.isBehind(stored) {
+			return nil, errChangedElsewhere
+		}
+		return save(r)
+	}
+}
+
 // mostShown bounds the members and the problems that a page is sent.
 const mostShown = 100
 
@@ -44,13 +67,15 @@ func paperState(r call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	version, unread := desk.Version() // first, so that a change meanwhile stops a save
 	state, err := desk.State()
 	all := len(state.SetAside)
 	state.SetAside = state.SetAside[:min(all, mostShown)]
 	return struct {
 		organiser.PaperState
-		AllSetAside int `json:"all_set_aside"`
-	}{state, all}, err
+		AllSetAside int    `json:"all_set_aside"`
+		Version     string `json:"version"`
+	}{state, all, version}, cmp.Or(err, unread)
 }
 
 // strikeOff answers with the faults of the list, so that all can be mended at once.

@@ -72,11 +72,14 @@ func (c Columns) layoutOf(row Row) (l Layout) {
 			l.Member = cmp.Or(l.Member, column)
 		case isHeading(c.Email, cell), roleOf(cell) == "email":
 			l.Email = cmp.Or(l.Email, column)
+		case isHeading(c.Surname, cell): // which may be "Name"
+			l.Surname = cmp.Or(l.Surname, column)
 		case isHeading(c.Name, cell), roleOf(cell) == "name":
 			l.Name = cmp.Or(l.Name, column)
-		case isHeading(c.Surname, cell):
-			l.Surname = cmp.Or(l.Surname, column)
 		}
+	}
+	if l.Name == 0 { // a lone column has the whole name
+		l.Name, l.Surname = l.Surname, 0
 	}
 	l.Header = l.Member+l.Email+l.Name > 0
 	return l

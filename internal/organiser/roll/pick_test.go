@@ -44,3 +44,14 @@ func TestAListNamesMembersOrIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAListsSurnamesMayBeHeadedName(t *testing.T) {
+	members := roll.Roll{{MemberNo: "1", Name: "Ann Lee", Weight: 1}, {MemberNo: "2", Name: "Bo Roy", Weight: 1}}
+	sheet, err := roll.Parse([]byte("Nr;Name;Vorname\n1;Roy;Bo"))
+	if err == nil {
+		_, err = sheet.Pick(members, roll.Columns{Member: "Nr", Name: "Vorname", Surname: "Name"})
+	}
+	if err == nil || !strings.Contains(err.Error(), "names another member") {
+		t.Errorf("a mistyped number gives %v", err)
+	}
+}

@@ -12,7 +12,7 @@ import { may } from "./rights.js";
  * @typedef {{name?: string, email?: string, member_no?: string, set_aside: string}} Sender
  * @typedef {{text: string, options: {option: string, total: string}[], blank?: string}} Question
  * @typedef {{contest: string, papers: string, weight?: string, questions: Question[], struck_off: number, struck_weight: string, few?: boolean}} Count
- * @typedef {{has_list: boolean, struck_off: number, set_aside: Sender[], all_set_aside: number, counts: Count[], failed?: string[], digest?: string, outdated?: boolean}} State
+ * @typedef {{has_list: boolean, struck_off: number, set_aside: Sender[], all_set_aside: number, counts: Count[], failed?: string[], digest?: string, outdated?: boolean, version: string}} State
  */
 
 /** @param {import("./election.js").Context} context */
@@ -23,12 +23,12 @@ export async function paperTab({ poll: { id }, path }) {
 }
 
 /** @type {(id: string, state: State) => HTMLElement} */
-function sendersCard(id, { has_list, struck_off, set_aside, all_set_aside }) {
+function sendersCard(id, { has_list, struck_off, set_aside, all_set_aside, version }) {
   const faults = h("div", { id: "paper-faults", role: "status" });
   /** @param {Blob} file */
   const strike = async (file) => {
     /** @type {string[]} */
-    const found = await api("PUT", `polls/${id}/paper/senders`, file);
+    const found = await api("PUT", `polls/${id}/paper/senders?version=${version}`, file);
     if (found.length === 0) return reload();
     fill(faults, notice("bad", "This list was not taken", h("ul", found.map((fault) => h("li", quoted(fault))))));
   };
@@ -64,10 +64,10 @@ function countFields(contest, i) {
 }
 
 /** @type {(id: string, state: State) => HTMLElement} */
-function countCard(id, { counts, failed, digest, outdated }) {
+function countCard(id, { counts, failed, digest, outdated, version }) {
   const text = `The results then have these totals, and name the winners.${digest ? " This takes the place of the earlier count, and the log shows both." : ""}`;
   const sign = () => confirm("Sign this count?", text, "Sign it", async () => {
-    await api("PUT", `polls/${id}/paper/count`, counts);
+    await api("PUT", `polls/${id}/paper/count?version=${version}`, counts);
     go(`poll/${id}/result`);
   });
   return card("2. The count", h(`span.pill.${digest && !outdated ? "good" : "warn"}`, { id: "paper-state" }, digest ? (outdated ? "Out of date" : "Signed") : "To come"),
