@@ -7,7 +7,7 @@ and nobody can call a sleeping voter back.
 ## The choice
 
 The pace now errs high. It is at least 64 a second, the last second's count, and a third of the rate at which new voters are answered, or two thirds while the gateway is 0.4 s behind.
-That last sign is all that a gateway knows of its own speed when a surge is given its pauses. The pace halves in 20 s, and stands still while nobody is counted.
+[The two thirds is now only for voters who brought a handshake](what-crush-lost.md). That last sign is all that a gateway knows of its own speed when a surge is given its pauses. The pace halves in 20 s, and stands still while nobody is counted.
 A pause is the crowd over 1.25 times the pace, or the input's lag if that is longer. A pace that is too high costs stubs, and never an upload, since room is given only when there is some.
 
 A first model, with simplified voters, compared other designs. These are its seconds from the first of 16,384 voters to the seal:

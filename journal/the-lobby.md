@@ -130,4 +130,4 @@ At 4adeee93, unchanged. `brownout` had 32 cores, and the others 16, two at a tim
 | `doors-open` | two passes | 0, 1 | 0 | 3.7, 4.7 |
 | `rush-4` | two passes | 6, 18 | 0 | 0.1, 0.0 |
 
-**`crush` loses about thirty times as many voters as in 3.1,** and we have not traced why. Today's lab filled its cores in all three runs, and in both of `doors-open`, so the cause may lie in the client. Today's lab with 3.1's nodes would tell.
+**`crush` loses about thirty times as many voters as in 3.1,** and we have not traced why. Today's lab filled its cores in all three runs, and in both of `doors-open`, so the cause may lie in the client. Today's lab with 3.1's nodes would tell. [It has since been traced](what-crush-lost.md).
