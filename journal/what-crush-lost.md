@@ -10,7 +10,7 @@ At 4adeee93, `crush` [lost 2,725, 2,531 and 978 voters](the-lobby.md#the-overloa
 
 1. [The pace of pauses](pace-of-pauses.md) went by two thirds of the rate at which a gateway that is behind answers new voters, times 1.25. That is right if each brought a handshake, since they will not need another.
    On shared connections it gave five sixths of the gateway's time to voters who came back. That kept it behind, a gateway that is behind gives little room, and so they were sent away again. For 20 s after the close, receipts were a fifth of their best.
-2. The lab plays all voters in one process. Its garbage is much the same in every run, so a collection fell a second or so before the close each time that we looked. While one lasts, whoever allocates must help, or wait.
+2. The lab plays all voters in one process. Its garbage is much the same in every run, so it stalled a second or so before the close, run after run. The one stall that we traced was a collection. While that lasts, whoever allocates must help, or wait.
 3. It was also still making the surge's ballots, since it made them just in time.
 
 With cores to spare, or with 3.1's nodes, that collection delayed voters by 0.3 s at most. With neither it was 1 to 3 s. Each second is 4,500 voters.
@@ -42,7 +42,20 @@ Half of `crush`: 50,000 voters, 15 small polls and 50 operators, with three core
 
 The lab's three changes were enough to stop the loss by themselves, and so were 3.1's nodes. The new pace was not played with the old lab. The lab's changes make it more punctual, and touch no workload, limit or check.
 
-QUIET
+## On a quiet machine
+
+`quorumglass-lab run workloads/crush.json`, unchanged, at ab4a0a04. Each build had its own lab, and 16 cores, two runs at a time, as at 4adeee93. The pairs took turns, and all twelve runs passed with no owed voter lost. The host took about 2% in the first pairs.
+
+| | 3.1 | Now |
+|---|--:|--:|
+| Lost | 39, 49; 48, 58; 477, 65 | 67, 90; 63, 46; 41, 61 |
+| No receipt | 43, 50; 51, 58; 805, 66 | 67, 91; 63, 46; 41, 62 |
+| The crowd's tally, s | 51, 52; 37, 40; 47, 43 | 35, 36; 29, 29; 30, 31 |
+| The median tally, s | 11.3, 9.9; 5.2, 4.3; 7.5, 5.1 | 1.1, 1.3; 0.8, 1.1; 0.8, 1.1 |
+| Gateways' CPU, s | 251, 253; 176, 182; 203, 194 | 222, 223; 187, 188; 188, 194 |
+| The lab's worst lag, s | 1.7, 2.9; 0.4, 0.3; 0.4, 0.3 | 0.2, 0.1; 0.1, 0.1; 0.1, 0.1 |
+
+So the loss is level with 3.1's, and no lower: the medians are 62 and 54. Once, 3.1's lab was late at the close too. The large poll's lost voters had now left the lab at most 51 ms before it.
 
 ## The owed voters
 
@@ -54,7 +67,7 @@ But some in small polls had left the lab up to 4.7 s before their close, and wer
 - A connection was read ahead by at most 4 MiB, or 120 uploads, though HTTP/2 lets its sender have 16 MiB under way. The rest lay in the sockets with no date. **One that carries many voters now has 20 MiB,** within the same 128 for all.
 - A connection that waits for its turn was looked at once a second, and the kernel dates only a socket's last bytes. So a stub took the date of somebody else's. **Such a connection is now looked at every 10 ms.**
 
-Each has a test on real sockets that fails without it. Simulated time cannot show either, since no processor is ever short there. With both, half of `doors-open` on half of its cores passed, and lost two voters who began in their last 0.1 s. The heavier run was not repeated, and that the first loss had this cause is inferred.
+Each has a test on real sockets that fails without it. Simulated time cannot show either, since no processor is ever short there. With both, half of `doors-open` on half of its cores passed, and lost two voters who began in their last 0.1 s. The heavier run then lost two, and none who was owed, but **failed** because the lab sent up to 6.5 s late. It also had the new pace and a quieter machine, so it does not show what the dates gained. That the first loss had this cause is inferred.
 
 **Still open:** a stub behind more than a window of uploads waits at its sender. The test for that shows only the gateway's bound.
 
