@@ -1091,3 +1091,24 @@ No check has changed.
 | `decryptTogether`, the model of four tests of the seat | Each poll has its own number, and each seat its own seed. With one of each, all acted alike, so that none or all could miss. Processors, times and limits are as they were, and the expected failure still fails |
 
 These have had no second reading.
+
+## Before version 4's last checks
+
+These changes are by one who wrote none of the tests. **They have had no second reader.**
+
+- `TestAReplicaPassesOnOnlyTheTrueWork` now asks for the sum while every box gives false dealings. So a true sum can only be the boxes' own, however slow the machine, and no replica can keep one.
+  It must come with no dealing fetched, and each replica must refuse afterwards while all boxes lie. Every earlier assertion stands.
+- The lab checks a roll's charge to the coin, and that no keeper has a part of it. A roll that is not charged fails the run too.
+- `TestAWipedReplicaCopiesALogOfSeveralEras` [could loop for ever](ci.md#a-replica-that-was-never-let-through-its-gate) while it set its scene. It now lets the replica catch up, and gives up after 20 rounds. The faults and assertions are the same.
+- `TestAReplicaOffTheNetworksLogServesNobodyUntilItIsMended` waited without end for a reason. It now fails after a minute.
+
+**Second reading of earlier changes,** from the diffs since 71e4a018.
+
+| Change | Verdict |
+|---|---|
+| The tests of dense polls run alone, and the package has eight processors under the detector (9b7abd55) | **As strict, with a lighter load.** No assertion, size or wait changed. What went is the load of their neighbours, which differed from run to run. The failure was avoided and not mended: a lone replica that is starved for seconds still loses the lead |
+| The lab's checker | Each new allowance is a rule of edition 5 or a promise's own condition, and [all are now listed](checkers-allowances.md#added-in-version-4). None was on that page. Two had been recorded nowhere: when the lab counts as late, and from when a sleeper's wait runs |
+| The lab's checks of editions 1 and 2 are deleted, with their planted lies | As strict for any network that the lab can still start. "Blames its committee" is now always a violation. The lies about lost disks have their like for boxes, except the one with a paused holder |
+| The outside check | Three allowances were missing from [its page](outside-check-allowances.md), and are there now. The cap's is **wider than it need be:** one voter whom it kept out lets any gateway count any number as given up, as one who vanished does |
+| Nine new calls of `t.Skip` in tests | None hides a failure. Seven are under `-short`, and so run in CI without the detector; one is for other systems than Linux; one is of a test that only measures |
+| New tests behind `HEAVY=1` | No test that ran in CI at 71e4a018 was moved there. But CI holds **edition 5 to no limit on time in `lab/sim/whole/limits_test.go`,** and plays no upgrade from the real 3.1. `TestBugAnOpeningRushLosesOtherPollsVoters` is skipped in CI, so it is no expected failure there |

@@ -30,3 +30,18 @@ That last reason is right: voters enough may have been waiting, and `TooFewBallo
 | outside | A floor is deleted before a reset after a liar | The runbook still says to |
 | outside | A liar may hold a poll, and accuse any gateway | No rule can tell it from an honest one |
 | outside | `unavailable` after the retention; any fault excuses a club's poll; a keeper's syncs count | No bug was behind them |
+
+## Added in version 4
+
+All are the lab's. [The outside check's](outside-check-allowances.md) are on its own page.
+
+| Allowance | Why, and its bound |
+|---|---|
+| A key is owed only while the poll's shard has Q boxes | From edition 5 dealings go through them |
+| A crowd that the log shows puts a poll's last moment off | The rule's, by at most a quarter of the decryption window. Nothing checks that the crowd was real |
+| A seal may say that the poll was full | Only if some ballot was refused as `OverWeight` |
+| A request's own draw window replaces the network's | The rule's |
+| A warning with no fault, if in the last minute a voter of any poll took over W to open it, or one of its own slept and had no receipt W before the close | The promise says so. In return every timely voter who is lost needs a warning |
+| A sleeper is owed a receipt only if they woke W before the close, or had a ticket and woke before the seal. Their wait counts from waking | The promise says so |
+| The lab is late by when a voter began, and not by when the ballot was sent | A voter with a device opens the poll first, and that wait is the network's. A lab that is slow to make those ballots is not seen |
+| Making a roll is charged | Exactly its price |

@@ -253,3 +253,17 @@ Each choice redrew the findings, so we infer that the button was replaced as it 
 
 In the third, three tests of the ledger failed under the detector. Two made a hundred dense polls each at the same time, and their lone replicas lost the lead. The other's replica was too slow to stop.
 We infer want of processors: the package ran eight networks on four. It now has eight, and the tests of dense polls run alone. No check or limit has changed.
+
+## A replica that was never let through its gate
+
+One run of the ledger's package in three had not ended after 560 s, in `TestAWipedReplicaCopiesALogOfSeveralEras`. We expected starvation, or a deadlock in the product. Twelve runs under the detector, six at once on four cores, all passed.
+
+The test had a loop with no bound. It registered twelve operators, stopped a replica to see whether its log was compacted, and started it again. The other three need not wait for that replica.
+So on a **quick** machine a round took 50 to 100 ms, and the replica was stopped before it was through its gate, each time. Meanwhile the state grew, and the savepoints that it needed came ever further apart.
+
+| Without the detector, three or four copies on four cores | Runs | Rounds until it had compacted |
+|---|--:|---|
+| As it was, cut off at 14 rounds | 20 | 1 to 10 in eleven. Nine were cut off; in three of the four that we read, the replica had applied nothing since the first round |
+| It waits until the replica is open, has a snapshot and has caught up | 12 | 1 or 2 |
+
+The product was not at fault. The package's other loops were read for the same, and one more has a bound now.
