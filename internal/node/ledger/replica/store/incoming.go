@@ -168,6 +168,7 @@ func (in *Incoming) Install() {
 	s.Restamp() // the snapshot may be from after a command that does so
 	s.Check(s.db.Ingest(context.Background(), in.names))
 	s.last = in.Position
+	s.logStart.Store(in.Position.Index + 1)
 	s.serial.Add(1)
 	s.promise()
 	s.cfg.Disk.Check(s.cfg.Disk.RemoveAll(s.path(incomingName)))
