@@ -158,6 +158,11 @@ func TestAReplicaFetchesOnlyTheHistoryThatItLacks(t *testing.T) {
 		for range 400 {
 			c.accept(c.signed(c.treasury, transfer(newKey(), 1), nil))
 		}
+		// Savepoints this close together can outrun a slow machine's drafts. A peer whose snapshot is old has little history to give.
+		missed := max(c.metric(0, "applied_index"), c.metric(1, "applied_index"))
+		eventuallyWithin(t, 5*time.Minute, "both peers have a snapshot of all that it missed", func() bool {
+			return min(c.metric(0, "snapshot_index"), c.metric(1, "snapshot_index")) >= missed
+		})
 		if wipe {
 			had = 0
 			must(0, os.RemoveAll(filepath.Join(c.replicas[2].dir, "data")))
