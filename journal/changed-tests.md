@@ -1100,6 +1100,7 @@ These changes are by one who wrote none of the tests. **They have had no second 
   It must come with no dealing fetched, and each replica must refuse afterwards while all boxes lie. Every earlier assertion stands.
 - The lab checks a roll's charge to the coin, and that no keeper has a part of it. A roll that is not charged fails the run too.
 - `TestAWipedReplicaCopiesALogOfSeveralEras` [could loop for ever](ci.md#a-replica-that-was-never-let-through-its-gate) while it set its scene. It now lets the replica catch up, and gives up after 20 rounds. The faults and assertions are the same.
+- `TestAReplicaFetchesOnlyTheHistoryThatItLacks` [missed its case](ci.md#deletions-that-piled-up) when starved, and failed. It now waits until both peers have a snapshot of all that the third missed. Nothing else changed.
 - `TestAReplicaOffTheNetworksLogServesNobodyUntilItIsMended` waited without end for a reason. It now fails after a minute.
 
 **Second reading of earlier changes,** from the diffs since 71e4a018.

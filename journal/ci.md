@@ -267,3 +267,22 @@ So on a **quick** machine a round took 50 to 100 ms, and the replica was stopped
 | It waits until the replica is open, has a snapshot and has caught up | 12 | 1 or 2 |
 
 The product was not at fault. The package's other loops were read for the same, and one more has a bound now.
+
+## Deletions that piled up
+
+We then ran the whole package twice at once under the detector, on four crowded cores, and wrote the goroutines down whenever a replica took 1.5 s to stop. No test failed in the 7 minutes that we allowed, in which 85 and 108 passed.
+Two stops took so long, and none over 2 s. Neither was stuck. So "stopped without closing the database" was not reproduced, and we still take it for starvation.
+
+But both runs were still in `TestAReplicaFetchesOnlyTheHistoryThatItLacks` after five minutes, with its replicas inside Pebble's fragmenter. That was the product's fault. Each compaction deleted the log **from entry 0,** so the deletions overlapped.
+Until a flush Pebble cuts them all against each other, again after each new one. The test compacts by the clock, so the slower it ran, the more there were. A compaction now deletes only what is new.
+
+| | Before | After |
+|---|--:|--:|
+| Memory for one read after 800 compactions | 10.3 MB | 0.16 MB |
+| That test's CPU under the detector, two of each at once on two cores | 78 and 79 s | 75 s, and a failure |
+
+With default settings compactions are far apart, and this gains nothing.
+
+The failure was the test's own. It wants a savepoint every 50 ms, and a draft is given up at the next. On half a core the peers had none signed for 40 s, so they kept their logs, and the replica had no need of snapshots.
+A wait for any later snapshot was not enough: one run in four then had too little history to be cut short three times. It now waits for one that has all that it missed.
+Spacing such savepoints out in the product was weighed. Real ones are at least 30 s apart, so it would have served only this test.

@@ -25,6 +25,31 @@ Those runs also made 24 to 39 requests a second, which I took for the same cause
 
 Two scripts that had shown bugs in 3.1 hold. No poll was sold into a dead shard. Of 450 requests by a program of 3.1, to a network on one core, 118 got keys and the rest were refused unpaid.
 
+## Opening, with real keys
+
+Here every poll got its key, and a voter's client opened it. One program kept 64 under way, through two gateways. Each row is one run, on a machine at a load of 40 to 75, where a processor is two or three times slower than alone.
+
+| Profile, committee | Replicas and boxes | Cores | Polls | Opened a second | ms of CPU a poll: replicas, boxes, gateways, operators |
+|---|---|--:|--:|--:|---|
+| toy, 3 | one, with its box inside | 4 | 22,000 | 94 to 121 | 15.3 with the box, 6.9, 10.1 |
+| toy, 11 | four, and one shard apart | 2 | 600 | 9.3 | 77, 46, 21, 50 |
+| standard, 11 | the same | 4 | 150 | 2.7 | 231, 547, 50, 583 |
+
+**A poll's cost does not grow with those that are open.** These are the first row's, in turns of 2,000 polls.
+
+| Polls open before | 0 | 4,000 | 8,000 | 12,000 | 16,000 | 18,000 | 20,000 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| The replica's CPU, ms from request to key | 14.5 | 15.0 | 16.8 | 17.1 | 13.0 | 15.1 | 17.6 |
+| The gateways' | 6.4 | 6.6 | 7.3 | 7.3 | 6.0 | 6.3 | 7.8 |
+| The replica's memory, MB | 364 | 854 | 1,032 | 1,221 | 1,287 | 1,384 | 1,500 |
+
+Between the first profile and the last, only the collector and a box's look for polls that close soon had grown. That look comes twice a second, whatever is requested, and took 3% of a core. With 22,000 idle polls the replica took 0.11 cores.
+
+So no queue, timer or lock holds one shard under 100 polls a second. **At the standard profile that rate has still not been seen:** it is a matter of processors, and four fifths of those are the boxes' and operators', which can be added.
+A replica's largest piece is the beacon, about 4 ms a poll. Checking several beacons with one pair of pairings might halve it. That is under 1% of a standard key, and a change to the cryptography, so it was not built.
+
+The two scripts hold on 1ce5bc88. All six new polls went to the sound shard. Of 450 requests to a network on one core, by a program that does not ask again, 131 were sold and all of those got keys.
+
 ## The close
 
 These come from the profiles of two runs of `federation` that collapsed. The third passed with all of them, and with others' changes. **None was measured by itself.**

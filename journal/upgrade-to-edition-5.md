@@ -81,3 +81,17 @@ The last two were meant to repeat the failure, and were far more crowded. Versio
 ## Not tried
 
 The real hour. A gateway of 3.1 at a handover beside no upgraded one. The tools of 3.1 after a handover. The whole siege, the long soak, and the dishonest replica's act `sweep`. The siege attacks none of the boxes' new calls, and the dishonest box tells no lies about work.
+
+## All five courses, on 1ce5bc88
+
+Each was played once, in turn, on four cores of a machine at a load of 35 to 60. All passed, with no voter lost.
+
+| Course | Polls complete | Voters with a receipt | Results that warned | Its last step ended at |
+|---|--:|--:|--:|--:|
+| `--order runbook` | 25 of 25 | 1,560 of 1,560 | 0 | 35 s |
+| `--order reverse --shards 1` | 47 of 47 | 3,306 of 3,306 | 0 | 90 s |
+| `--stragglers --shards 1` | 72 of 72 | 5,306 of 5,306 | 1 | 144 s |
+| `--stragglers --order reverse` | 50 of 50 | 3,560 of 3,560 | 11 | 77 s |
+| `--stragglers --order shuffled --shards 2` | 94 of 94 | 7,053 of 7,053 | 4 | 180 s |
+
+The third had failed once before, on three cores beside other work, when the lab itself sent a quarter of its ballots over 5 s late. Its handover then ended at 201 s, after the last close at 185.
