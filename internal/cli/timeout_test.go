@@ -71,6 +71,7 @@ func TestEveryCommandKeepsItsTimeoutWithTooFewSigners(t *testing.T) {
 		"roll create members.csv", "roll add 6 members.csv", "roll remove 7 ann@example.org", "roll replace 8 ann@example.org", "roll update 9 members.csv", "roll invite 6", "roll voters 7", "roll proxy 9 ann@example.org bob@example.org",
 		"election quote election.yaml", "election create election.yaml --credentials again.csv", "election show 11", "election extend 11 --closes 2h", "election close 11", "election cancel 11",
 		"election results 11", "election release 11", "election export 11", "election audit 11", "election certificate first.zip",
+		"election strike 11 members.csv", "election paper 11 election.yaml",
 		"vote " + ended + " For", "vote " + ended + " Against", "vote " + open + " For --challenge --save-in again", "ballot check " + challenge[len(challenge)-1], "receipt get 1 " + s.Serial(0),
 		"checkpoint get", "checkpoint compare early.json late.json", "genesis fetch --genesis fetched.json",
 		"settings show", "settings propose other.json", "settings submit next.json",
