@@ -166,6 +166,8 @@ export interface Network {
   findReceipt(poll: number, serial: number, options?: Retrying & { firstWord?: boolean; generation?: number }): Promise<Receipt | null>;
   /** Whether the log proves that a pass of edition 3 has been replaced, or its holder removed from the roll, or that it is a proxy which has ended. A gateway could hide that. */
   isWithdrawn(pass: string, options?: Retrying): Promise<boolean>;
+  /** Those of one roll's passes of which that is true, such as a holder's proxies. The roll is read once. */
+  withdrawnAmong(passes: string[], options?: Retrying): Promise<string[]>;
   /** Fetches a receipt's sealed ballot from the poll's boxes, so that any device with the pass and the code can replace it. */
   ballotOf(receipt: Receipt, options?: Retrying): Promise<string>;
   /**

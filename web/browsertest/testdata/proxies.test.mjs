@@ -41,12 +41,15 @@ export async function run(organiser, given) {
   await assert.rejects(vote(old, 0), { reason: "Revoked" });
   for (const { pass } of [holder, held[0]]) await vote(pass, 0);
   assert.equal(await network.isWithdrawn(held[1].pass), false);
+  const passes = [old, holder.pass, ...held.map(({ pass }) => pass)];
+  assert.deepEqual(await network.withdrawnAmong(passes), [old]);
 
   const endMs = Date.now() + 1000;
   await roll.moveProxiesEnd(endMs);
   await pause(endMs - Date.now() + 1); // the meeting is then over
   await assert.rejects(vote(held[1].pass, 0), { reason: "Revoked" });
   assert.equal(await network.isWithdrawn(held[1].pass), true);
+  assert.deepEqual(await network.withdrawnAmong(passes), passes.toSpliced(1, 1));
   await assert.rejects(roll.giveProxy(3, untilMs), { reason: "TooLate" });
   await roll.endProxies();
   await vote(roll.issue(2).pass, 1);

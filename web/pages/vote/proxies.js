@@ -49,9 +49,8 @@ export class Proxies {
 
   /** Finds those that have been withdrawn since the link was made, which then get no more booths. */
   async check() {
-    await Promise.all(this.#inForce.map(async (giver) => {
-      if (await this.#network.isWithdrawn(giver.pass).catch(() => false)) giver.isWithdrawn = true;
-    }));
+    const withdrawn = new Set(await this.#network.withdrawnAmong(this.#inForce.map(({ pass }) => pass)).catch(() => []));
+    for (const giver of this.#givers) giver.isWithdrawn ||= withdrawn.has(giver.pass);
   }
 
   /** Whether this device has a receipt in a poll, for each of the link's votes in it. The holder's own comes first. @param {number} poll */
