@@ -21,6 +21,9 @@ func (d *Desk) Extend(ctx context.Context, id string, closes time.Time) error {
 			return e.Extend(ctx, c, key, closes)
 		})
 	}
+	if err := d.checkWithinMeeting(id, closes); err != nil {
+		return err
+	}
 	return d.moveClose(ctx, id, func(ctx context.Context, c *client.Client, key ed25519.PrivateKey, number uint64) (*api.Job, error) {
 		return organising.New(c).Extend(ctx, key, number, closes)
 	})

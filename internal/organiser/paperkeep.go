@@ -76,7 +76,7 @@ func (d *Desk) withPaper(p *Poll, result *observing.Result) (*observing.Result, 
 	return result.WithPaper(context.Background(), paper)
 }
 
-// checkedPaper holds an election's return once more against who voted online, which a reset may have changed.
+// checkedPaper holds an election's return once more against who voted online, which a reset may have changed, and against the list.
 func (d *Desk) checkedPaper(id string) ([]byte, *api.Paper, error) {
 	s, err := d.Paper(id)
 	if err != nil {
@@ -84,8 +84,12 @@ func (d *Desk) checkedPaper(id string) ([]byte, *api.Paper, error) {
 	}
 	file, paper, err := d.PaperReturn(id)
 	online, unread := s.online()
-	if err := cmp.Or(err, unread); err != nil {
+	state, unlisted := s.State()
+	if err := cmp.Or(err, unread, unlisted); err != nil {
 		return nil, nil, err
+	}
+	if state.Outdated {
+		return nil, nil, Problem("The list of those who sent a paper has changed since its count was signed. Sign the count again, under “Paper”.")
 	}
 	return file, paper, inWords(s.election.CheckPaper(paper, online))
 }

@@ -158,6 +158,19 @@ func withinMeeting(motion plan.Poll, e plan.Electorate) (plan.Poll, error) {
 	return motion, nil
 }
 
+// checkWithinMeeting is [withinMeeting] for a new close. The holders would otherwise lose their votes in mid-motion.
+func (d *Desk) checkWithinMeeting(id string, closes time.Time) error {
+	p, err := d.db.Polls.Get(id)
+	if err != nil || !p.InMeeting {
+		return err
+	}
+	held, err := d.Proxies(id)
+	if err == nil && !records.HaveProxiesEnded(held.EndsMs, time.Now().UnixMilli()) && records.HaveProxiesEnded(held.EndsMs, closes.UnixMilli()-1) {
+		return Problem("The proxies would end before this motion does. First choose a later end for the meeting, under Proxies, Rules.")
+	}
+	return err
+}
+
 func isMeetingOver(p *Poll) bool { return p.Standing.ProxiesEndMs <= time.Now().UnixMilli() }
 
 // haveProxiesLapsed waits for the seal of any poll that the proxies have outlasted, since their ballots may still be on the way.

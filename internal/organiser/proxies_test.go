@@ -315,6 +315,11 @@ func TestAMotionClosesBeforeItsProxiesEnd(t *testing.T) {
 		if o.await(isOpen); !o.poll().Closes().Equal(ends.Truncate(time.Second)) {
 			t.Errorf("it closes at %v, and the meeting ends at %v", o.poll().Closes(), ends)
 		}
+		later := ends.Add(time.Minute)
+		if err := o.Extend(ctx, o.id, later); err == nil || !strings.Contains(err.Error(), "proxies") {
+			t.Fatalf("a motion that outlasts its proxies: %v", err)
+		}
+		o.must(errors.Join(o.MoveMeetingEnd(ctx, front, later.UnixMilli()), o.Extend(ctx, o.id, later)))
 	})
 }
 

@@ -120,6 +120,8 @@ func TestASecretaryAddsPaperBallots(t *testing.T) {
 	o.await("#paper-state", "Signed")
 	o.upload("senders", file("more.csv", "email", 2, 5+papers, member))
 	o.await("#paper-state", "Out of date")
+	o.click("#tab-result")
+	o.opened("#certificate").await("body", "has changed since its count was signed")
 	o.click("#tab-voters")
 	o.await("main", "On paper")
 	o.click("#tab-log")
