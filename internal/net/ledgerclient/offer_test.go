@@ -58,6 +58,29 @@ func TestATotalSoonPassesOverALeaderThatDoesNotTakeIt(t *testing.T) {
 	}
 }
 
+// The poll's shares follow its total, and are sent to whoever is said to lead.
+func TestATotalThatPassesOverTheLeaderLearnsOfTheNewOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var servers []hedge.Server
+		for i, replica := range []*offeree{{}, {}, {hangs: true}} {
+			mux := http.NewServeMux()
+			mux.Handle(apiconnect.NewIntakeServiceHandler(replica))
+			mux.Handle(apiconnect.NewLedgerServiceHandler(ledByTheFirst{}))
+			servers = append(servers, hedge.Server{URL: fmt.Sprint("http://replica-", i), Client: &http.Client{Transport: inMemory{mux}}})
+		}
+		c := (&Client{direct: true}).connect(network, servers, 5*time.Second)
+		defer c.Close()
+		c.noteLeader(2)
+
+		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+		defer cancel()
+		c.OfferTotal(ctx, new(api.SubmitTotalRequest))
+		if next := c.fromLeader(t.Context(), 0); next != 0 {
+			t.Errorf("work would go to replica %d, though the first now leads", next+1)
+		}
+	})
+}
+
 func TestTotalsInCompanyPassOverASlowLeaderOneReplicaAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		replicas := []*offeree{{hangs: true}, {}, {}}

@@ -98,7 +98,12 @@ func (c *Client) awaitTurn(ctx context.Context, o *offer, replica int) {
 	for sleep.For(ctx, sealPatience/4) == nil {
 		waited, leader, settled := time.Since(o.began), c.leader.Load(), all.settled.Load()
 		if all.offered.Load() == 1 {
-			if waited >= 4*quarter || (waited >= quarter && !o.taken.Load()) {
+			if waited >= quarter && !o.taken.Load() {
+				// The poll's shares come next, and would wait for the same leader.
+				go c.findLeader(hedge.Prefer(context.WithoutCancel(ctx), uint64(replica)))
+				return
+			}
+			if waited >= 4*quarter {
 				return
 			}
 			continue
