@@ -117,6 +117,10 @@ func TestALoneReplicasGatewaysThatAreCutOffTogetherLeaveAWarning(t *testing.T) {
 	story{blows: []blow{{allCut, -time.Second, time.Second}}, gateways: 2, lone: true, direct: true}.play(t)
 }
 
+func TestALoneReplicasSilenceHidesNoCutOfItsGateway(t *testing.T) {
+	story{blows: []blow{{allCut, -5 * time.Second, time.Second}, {ledgerCut, -4500 * time.Millisecond, 5 * time.Second}}, gateways: 1, lone: true, direct: true}.play(t)
+}
+
 func TestAGatewayThatIsBrieflyCutOffAccusesNoOther(t *testing.T) {
 	story{blows: []blow{{gatewayCut, -800 * time.Millisecond, -250 * time.Millisecond}}, gateways: 3, direct: true}.play(t)
 }
