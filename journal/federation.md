@@ -199,3 +199,5 @@ A carrier on a slow machine then sets its shard's pace: in the second run the ho
 ## The fourth run
 
 5. **Polls are now spread over a shard's boxes, a shard that lags no longer yields, and watches are cheaper. Does that give 20 s?** And are fewer voters lost, now that the lab's client remembers every poll's route? The cluster is as for the third run.
+
+6. **What does the last build give?** The fourth run did not count, and since then the line begins longer and the leader verifies a signature once. The voters get twelve machines of eight cores, so that one poor host matters less.

@@ -150,3 +150,7 @@ Those runs showed thousands of requests waiting at one lock, so a third cluster 
 ## Half
 
 **The question, written before the cluster.** Does half of `nation` pass the checker with half of its gateways and shards? The two gateways do not predict that the whole meets its p99. They had no faults, no false proofs and a short log, so they cannot say more.
+
+## The whole, again
+
+**The question, written before the cluster.** Half passed, with its gateways over a third idle. Does the whole? The replicas and the large poll's shard do not divide their work, so no part can say.
