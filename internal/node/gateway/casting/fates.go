@@ -108,6 +108,17 @@ func (f *fates) ask(who awaited.Voter) {
 	f.count++
 }
 
+// withdraw drops a question that the log has answered. After a restart every voter is asked about, faster
+// than the ledger answers, and the few who hold up a seal would wait behind all who have since been counted.
+func (f *fates) withdraw(who awaited.Voter) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if _, asked := f.wanted[who.Poll][who]; asked {
+		delete(f.wanted[who.Poll], who)
+		f.count--
+	}
+}
+
 func (f *fates) serve(id uint64) {
 	for more := true; more && f.env.ctx.Err() == nil; sleep.For(f.env.ctx, f.env.Step) {
 		f.inquiries <- struct{}{}
