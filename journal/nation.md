@@ -140,16 +140,63 @@ That would allow some 30,000 reads a second, which is about what came. A place f
 - Under the overload `GetFates` took 18% of the leader's time.
 - The lab was a limit too: from 80 s on, a hundredth of the voters left 4 s late or more.
 
-## With the earlier turns
+## Two gateways
 
-**The question, written before the cluster.** [Turns are now given earlier](the-lobby.md#turns-that-waited-for-a-timer). Does a gateway of eight cores now fill them, and does it take the 1,650 ballots a second that `nation` asks of it?
+**The question, written before the cluster.** [Turns are now given earlier](turns-to-read.md). Does a gateway of eight cores now fill them, and does it take the 1,650 ballots a second that `nation` asks of it?
 One machine never showed the stall in full. Two gateways, with the same 512 connections each and a ramp to 3,200 a second each, should say, on 100 cores.
-They were asked again, on new machines, once a turn was good for eight reads.
-Those runs showed thousands of requests waiting at one lock, so a third cluster asks what it gains to mend that.
+They were asked again once a turn was good for eight reads, and a third time after those runs had shown thousands of requests waiting at one lock.
+
+The ramp took 80 s, over 100 polls in two shards, with no fault and no false ballot. Each row is one run. The three clusters took 53 core-hours, and only rows of one cluster share their machines.
+
+| Cluster; build | The close, after the ramp | A gateway's best five seconds | At 3,050 offered | Its cores then; idle; taken by the host | Most at the desk's lock |
+|---|--:|--:|--:|--:|--:|
+| 1; without the earlier turns | 15 s | 2,330 | 1,080 | 3.1; 35%; 6% | |
+| 1; with them, 288f64f1 | 15 s | 2,200 | 1,500 | 4.6; 17%; 5% | 1,040 |
+| 2; a turn for eight reads, 1ce5bc88 | 15 s | 1,570 | **270** | 5.1; 17%; 2% | 9,970 |
+| 2; the same | 60 s | 2,090 | **510** | 5.0; 15%; 8% | 9,730 |
+| 3; and [a slower pace of pauses](why-crush-lost-voters.md), 367048e7 | 60 s | 2,190 | 1,460 | 4.9; 15%; 3% | 1,750 |
+| 3; and the lock's waiters are counted | 60 s | 2,030 | 1,520 | 4.1; 22%; 9% | 0 |
+
+The best is of the ramp. In the third row one gateway's host took 40% of its time until then. We spoiled two more runs: one's voters' histories were deleted before they were copied, and the other's machines had different starts.
+
+**Below its limit a gateway spends 0.8 ms on a ballot, and takes about 2,100 a second, with half of its machine idle.** Its writes to the boxes were blocked there, so we take the tunnel for that limit. It carries 100 KB for each ballot.
+
+**Past the limit it takes less, for three times the processors.** Every voter who is turned away sends stubs to both gateways, and comes back. That made 6,000 to 11,000 stubs a second at each, for about 0.4 ms apiece. With the tunnel's 1.4 cores, the machine is then full.
+
+**Longer turns first made that worse.** A request takes the desk's lock about eight times. The queue counted only goroutines that were ready to run, so with thousands at the lock it saw an idle process, and let more in. Stores, beats and the log's reader waited in the same line.
+Now those who wait for that lock count as part of the crowd, and a held request no longer takes it. We also found that an upload over HTTP/2 was never seen to end, so each that was held for 400 ms kept a goroutine, which took the lock too.
+
+**Wrong guess:** that the lock was the whole cause. The control shows that the slower pace gave nearly all of the rate back. Ours empties the lock, and its gain in rate is within the noise.
 
 ## Half
 
 **The question, written before the cluster.** Does half of `nation` pass the checker with half of its gateways and shards? The two gateways do not predict that the whole meets its p99. They had no faults, no false proofs and a short log, so they cannot say more.
+
+**It passed the checker, and missed the targets for receipts.** `nation-half` ran once, at 9bf66d3e with the mend of the lock, on 816 cores for 119 core-hours: four replicas, 28 boxes, 16 gateways, six machines for the operators and 48 for the voters.
+These processors were older, with no AVX-512. Settings were as for the whole. All four faults landed, all 601 polls were complete, and 12 drawn at random were audited.
+Of 3,889,359 voters 784 were lost, none of whom began over 0.1 s before the close.
+
+| Seconds | What began | Receipts a second | In the large poll | Other polls: median; p99 of each ten seconds; the longest |
+|---|---|--:|--:|--:|
+| 40 to 70 | 20,300 a second | 20,300 | 170 | 0.76; 1.9, 1.5, 1.5; 3.4 |
+| 70 to 100 | 25,400, and a gateway down | 24,000 | 3,900 | 0.80; 1.4, 1.6, 2.4; 3.7 |
+| 100 to 120 | a keeper down, whose replica led | 23,200 | 3,000 | 0.88; 2.3, 2.0; 19 |
+| 120 to 150 | it is back, and then 20,300 again | 23,100 | 3,000 | 0.85; 2.5, 2.1, 2.5; 24 |
+| 150 to 170 | the next leader down | 21,900 | 1,900 | 0.90; 3.3, 2.5; 19 |
+| 170 to 200 | every voter sends two stubs | 20,700 | 450 | 0.89; 2.8, 1.5, 1.6; 5.7 |
+
+| Share of their cores, until 90% of the receipts | Computing | Sending | On disk | Taken by the host | Waiting |
+|---|--:|--:|--:|--:|--:|
+| Gateways | 22 | 21 | 0 | 4 | 52 |
+| Boxes | 18 | 16 | 1 | 4 | 61 |
+| Replicas | 16 | 12 | 0 | 6 | 66 |
+| Voters | 37 | 10 | 0 | 4 | 49 |
+
+Half of the tallies were checked after 2.5 s, 90% after 3.9, and the last after 31.2, where the round trips need 0.7.
+
+**The last was last because of the gateway that had been restarted.** It awaited 24 voters of the large poll until the last moment, and gave up 44, though every timely voter had had a receipt for half a minute. So that result warned in vain.
+A gateway that has not seen a poll's whole log asks the ledger about each of its voters. It asked about 256 of a poll at a time, with 600 polls taking turns, and kept a question even when the log had answered it.
+Those who sent again a ballot from before the restart can be settled only by asking, and waited behind the rest. That is inferred from its 568 waiting polls and 97 unsettled bundles. A question is now dropped once the log has the voter's row.
 
 ## The whole, again
 
