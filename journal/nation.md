@@ -154,7 +154,7 @@ The ramp took 80 s, over 100 polls in two shards, with no fault and no false bal
 | 1; with them, 288f64f1 | 15 s | 2,200 | 1,500 | 4.6; 17%; 5% | 1,040 |
 | 2; a turn for eight reads, 1ce5bc88 | 15 s | 1,570 | **270** | 5.1; 17%; 2% | 9,970 |
 | 2; the same | 60 s | 2,090 | **510** | 5.0; 15%; 8% | 9,730 |
-| 3; and [a slower pace of pauses](why-crush-lost-voters.md), 367048e7 | 60 s | 2,190 | 1,460 | 4.9; 15%; 3% | 1,750 |
+| 3; and [a slower pace of pauses](what-crush-lost.md), 367048e7 | 60 s | 2,190 | 1,460 | 4.9; 15%; 3% | 1,750 |
 | 3; and the lock's waiters are counted | 60 s | 2,030 | 1,520 | 4.1; 22%; 9% | 0 |
 
 The best is of the ramp. In the third row one gateway's host took 40% of its time until then. We spoiled two more runs: one's voters' histories were deleted before they were copied, and the other's machines had different starts.
