@@ -40,10 +40,10 @@ func (c *Core) needsAnswer(v *voter) bool {
 }
 
 // askIfDue also asks about a voter who lingers, since another gateway may have refused them for good.
-// That matters only to a seal, so not until the close is near.
+// That matters only to a seal, so until the close is near it asks just once, as they are given up.
 // Those who wait for room are many just when the ledger is busy, so while any is away, only the silent are.
 func (c *Core) askIfDue(v *voter) {
-	lingers := v.state == expected && v.poll.isNear(c.nowMs) && c.worked-v.asked >= reviewEvery && (v.visits == 0 || c.cfg.HasRoom(v.Poll))
+	lingers := v.state == expected && (v.poll.isNear(c.nowMs) || v.silentMs != 0) && c.worked-v.asked >= reviewEvery && (v.visits == 0 || c.cfg.HasRoom(v.Poll))
 	if c.needsAnswer(v) || (lingers && (c.worked >= v.poll.backBy+reviewEvery || c.worked-v.heard > reviewEvery*3/2+c.lag)) {
 		v.asked = c.worked
 		c.cfg.Ask(v.Voter)

@@ -11,6 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/node/gateway"
@@ -200,5 +201,20 @@ func TestBugADeadRunsLateBeatHoldsTheSealAgain(t *testing.T) {
 		p.at(1500 * time.Millisecond)
 		must(0, ledger.SendBeat(r.Context(), last, true))
 		p.sealed(1, 0, 4*time.Second)
+	})
+}
+
+// The log has no word of a refusal that a gateway gave by asking the replicas.
+func TestAPassThatAnotherGatewayRefusedLongBeforeTheCloseLeavesNoWarning(t *testing.T) {
+	run(t, bubble.Config{}, func(r *rig) {
+		p := r.poll(2 * intake.Lead)
+		r.cast(0, p.ballot(0)).receipt()
+		must(0, organising.New(r.Client).Revoke(r.Context(), r.Treasury, p.ID, 1))
+		r.Gateways[1].Restart()
+		time.Sleep(intake.W)
+		data := p.ballot(1)
+		r.stub(0, data).room()
+		r.stub(1, data).refused(api.Reason_REASON_REVOKED)
+		p.sealedCleanly(1, 0, prompt)
 	})
 }
