@@ -92,7 +92,7 @@ func check(h *History) *checker {
 		c.fail("run: the ledger could not read the liar's beats or bundles")
 	}
 	due, jobs := maps.Clone(h.Funds), c.standingRolls()
-	jobs += c.loss(due) + c.club(due)
+	jobs += c.loss(due) + c.club(due) + c.union(due)
 	for _, p := range h.Polls {
 		c.request(p)
 		if p.ID == 0 {

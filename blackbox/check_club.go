@@ -52,6 +52,8 @@ func (c *checker) minutesOf(s *Sitting) *minutes {
 		case spec.GetTitle() == s.Title:
 			m.requests, m.closes = m.requests+1, spec.ClosesMs
 		case int64(e.Job) != s.Job:
+		case e.GetMoved() != nil:
+			m.closes = e.GetMoved().ClosesMs
 		case e.GetSealed() != nil:
 			m.sealed = e.GetSealed()
 		case e.GetFinal() != nil:
@@ -61,6 +63,22 @@ func (c *checker) minutesOf(s *Sitting) *minutes {
 		}
 	}
 	return m
+}
+
+func (m *minutes) isOver(at int64) bool { return at+slack >= min(m.closes, m.final.GetTimeMs()) }
+
+func (m *minutes) isTooLate(s Step) bool {
+	return m.isOver(s.Done) && (s.Reason == "TooLate" || s.Reason == "NotCounted" || (s.Exit == 5 && m.final.GetFailure() != 0))
+}
+
+func (m *minutes) warns() bool { return m.sealed.GetCutShort() || len(m.sealed.GetTroubles()) > 0 }
+
+// hasCauseToFail is also true of a poll that did not.
+func (c *checker) hasCauseToFail(m *minutes, lasts int64) bool {
+	if m.final.Failure == api.Failure_FAILURE_TOO_FEW_BALLOTS {
+		return m.final.Turnout.GetBallots() < 2
+	}
+	return m.final.Failure == 0 || slices.ContainsFunc(c.Spans, func(s *Span) bool { return c.faulty(s.Node, m.closes-lasts, m.final.TimeMs) })
 }
 
 // club returns how many numbers its roll and its polls took.
@@ -93,8 +111,7 @@ func (c *checker) club(due map[string]int64) (made int64) {
 
 // judgeStep takes the steps in the order in which they ended.
 func (c *checker) judgeStep(m *minutes, s Step) (promise string, isRight bool) {
-	isOver := s.Done+slack >= min(m.closes, m.final.GetTimeMs())
-	isTooLate := isOver && (s.Reason == "TooLate" || s.Reason == "NotCounted" || (s.Exit == 5 && m.final.GetFailure() != 0))
+	isTooLate := m.isTooLate(s)
 	showsTotals := s.Exit == 0 && slices.Equal(s.Totals, m.totals)
 	switch s.What {
 	case createsPoll:
@@ -144,11 +161,7 @@ func (c *checker) lockedRecord(m *minutes) {
 	if int64(m.final.Turnout.GetBallots()) != receipts {
 		c.fail("P2: job %d gave %d receipts, and its turnout is %v", m.Job, receipts, m.final.Turnout)
 	}
-	hasCause := slices.ContainsFunc(c.Spans, func(s *Span) bool { return c.faulty(s.Node, m.closes-sittingLasts, m.final.TimeMs) })
-	if m.final.Failure == api.Failure_FAILURE_TOO_FEW_BALLOTS {
-		hasCause = receipts < 2
-	}
-	if m.final.Failure != 0 && !hasCause {
+	if !c.hasCauseToFail(m, sittingLasts) {
 		c.fail("P4: job %d, which has a lock, failed as %s for no cause", m.Job, m.final.Failure)
 	}
 }
@@ -176,7 +189,7 @@ func (c *checker) callbacks(m *minutes, ids map[string]int64) {
 			!strings.EqualFold(body.Data.Outcome, outcome) || call.At+slack < m.final.GetTimeMs() {
 			c.fail("P59: job %d ended as %s, and %d ms later its callback said %s", m.Job, outcome, call.At-m.final.GetTimeMs(), call.Body)
 		}
-		if warns := m.sealed.GetCutShort() || len(m.sealed.GetTroubles()) > 0; body.Data.ShutOut != warns {
+		if warns := m.warns(); body.Data.ShutOut != warns {
 			c.fail("P22: job %d's seal shows that voters may have been shut out: %v, but its callback: %v", m.Job, warns, body.Data.ShutOut)
 		}
 		id := call.Header.Get("webhook-id")

@@ -39,16 +39,21 @@ func (u *user) runClub() {
 	}
 }
 
-// printed has the fields of --json that a club reads, of all its commands.
+// printed has the fields of --json that a club or a union reads, of all its commands.
 type printed struct {
 	Roll        int64
 	Poll        any // its number, but for an audit
 	Reason      string
 	Exit        int `json:"exit_code"`
 	Established bool
-	Counts      []int64
-	Questions   []struct{ Options []struct{ Total int64 } }
+	Counts      json.RawMessage // an audit's numbers, or the forms for paper ballots
+	Questions   printedQuestions
+	Polls       []int64
+	Contests    []struct{ Questions printedQuestions }
+	SetAside    []struct{ Weight int64 } `json:"set_aside"`
 }
+
+type printedQuestions []struct{ Options []struct{ Total int64 } }
 
 // do runs a command until its outcome is known, and records that.
 func (u *user) do(s *Sitting, step Step, name string, args ...string) (out printed) {
@@ -59,7 +64,16 @@ func (u *user) do(s *Sitting, step Step, name string, args ...string) (out print
 		json.NewDecoder(strings.NewReader(says[max(0, strings.Index(says, "{")):])).Decode(&out)
 		step.Exit = cmp.Or(step.Exit, out.Exit) // it may have been killed just after it printed an error
 	}
-	step.Done, step.Reason, step.Established, step.Totals = now(), out.Reason, out.Established, out.Counts
+	step.Done, step.Reason, step.Established = now(), out.Reason, out.Established
+	if step.What != strikes {
+		json.Unmarshal(out.Counts, &step.Totals)
+	}
+	for _, contest := range out.Contests {
+		out.Questions = append(out.Questions, contest.Questions...)
+	}
+	for _, paper := range out.SetAside {
+		step.SetAside += paper.Weight
+	}
 	for _, q := range out.Questions {
 		for _, o := range q.Options {
 			step.Totals = append(step.Totals, o.Total)

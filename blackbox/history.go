@@ -39,6 +39,7 @@ type History struct {
 	Transfers []*Transfer
 	Errands   []*Errand
 	Sittings  []*Sitting
+	Elections []*Sitting
 	Proposals []*Proposal
 	Reads     []Read
 	ReadCount int
@@ -223,10 +224,11 @@ type Errand struct {
 	Reminders []Pass
 }
 
-// A Sitting is a club's locked poll, with the changes of its roll that came before.
+// A Sitting is a club's locked poll or a union's election, with the changes of its roll that came before.
 type Sitting struct {
 	Title     string
 	Job       int64
+	Contests  []int64 `json:",omitempty"`
 	Steps     []Step
 	Callbacks []Callback
 }
@@ -236,7 +238,10 @@ type Step struct {
 	What, Reason, Says string
 	Exit               int
 	Sent, Done         int64
-	Choice             int // of a vote
+	Choice             int   // of a vote
+	Member, Contest    int   `json:",omitempty"`
+	Until              int64 `json:",omitempty"` // when proxies are to end
+	SetAside           int64 `json:",omitempty"` // the weight of those papers
 	Totals             []int64
 	Established        bool // by an audit
 }

@@ -56,6 +56,7 @@ var (
 	withLoss     = flag.Bool("loss", false, "begin with a reset that loses polls, ballots and payments, and play the rest in the new era")
 	withMeeting  = flag.Bool("meeting", false, "each round also has a motion on one standing roll, whose members, votes and close change at the last moment")
 	withClub     = flag.Bool("club", false, "an organiser also keeps a standing roll, and holds locked polls with callbacks on it, by commands that are killed halfway")
+	withUnion    = flag.Bool("union", false, "an organiser also holds elections with regional contests, proxies and paper ballots, by commands that are killed halfway")
 	retention    = flag.Duration("retention", 0, "found the network with this one, so that history is dropped during the run")
 	userClocks   = flag.Bool("user-clocks", false, "transfers by command often have a wrong clock; see clock.go")
 	slowReads    = flag.Duration("slow-reads", 0, "added to each call by which a voter opens a poll")
@@ -190,6 +191,9 @@ func run() (file string) {
 	}
 	if *withClub {
 		bank.Go(w.newUser(users).runClub)
+	}
+	if *withUnion {
+		bank.Go(w.newUser(users).runUnion)
 	}
 	for name, errand := range desks {
 		bank.Go(func() { w.organise(name, errand) })

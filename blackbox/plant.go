@@ -180,6 +180,8 @@ func liesAbout(h *History) []lie {
 		return upgradeLies
 	case len(h.Handovers) > 0 && h.Retention > 0 && slices.ContainsFunc(h.Polls, isFitMotion):
 		return slices.Concat(handoverLies, meetingLies, retentionLies)
+	case len(h.Elections) > 0:
+		return unionLies
 	case len(h.Sittings) > 0:
 		return clubLies
 	case h.Loss != nil:
