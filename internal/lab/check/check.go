@@ -84,6 +84,8 @@ type Poll struct {
 	// Lost counts the valid ballots whose voters began before the close and were never
 	// counted, and LostOwed those of them that were owed a receipt.
 	Lost, LostOwed int
+	// BegunLate counts the others that were due before the close and were never counted: the lab itself began them after it.
+	BegunLate int
 	// EarliestLost is how long before the close the first of them began.
 	EarliestLost float64
 	// Excused is set if the poll failed, or never began, and was right to.

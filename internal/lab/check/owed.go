@@ -40,6 +40,8 @@ func (j *judge) owedReceipts(p *Poll) {
 		if cast.Start() < p.Closes {
 			p.Lost++
 			p.EarliestLost = max(p.EarliestLost, p.Closes-cast.Start())
+		} else if cast.Scheduled < p.Closes {
+			p.BegunLate++
 		}
 		if j.cameInTime(p, cast) && (cast.Woke == 0 || p.wokeInTime(cast)) && j.hadItsChance(p, cast, works) {
 			p.LostOwed++

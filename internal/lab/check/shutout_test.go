@@ -83,3 +83,10 @@ func TestASleeperIsAReasonToWarnOnlyUntilTheyAreCounted(t *testing.T) {
 		}},
 	})
 }
+
+func TestAVoterWhomTheLabBeganAfterTheCloseIsCountedApart(t *testing.T) {
+	p := planted{world: func(w *world) { w.lose(closes + 1).Scheduled = closes - 0.5 }}.judge(t).Polls[0]
+	if p.Lost != 0 || p.BegunLate != 1 {
+		t.Errorf("%d were lost, and %d begun late", p.Lost, p.BegunLate)
+	}
+}

@@ -88,6 +88,8 @@ type Ballots struct {
 	CountedAfterClose int `json:"counted_after_close"`
 	// EarliestLost is the seconds before their close at which the earliest lost voter began.
 	EarliestLost float64 `json:"earliest_lost"`
+	// BegunLate counts the others that were due before the close and were never counted: the lab itself began them after it.
+	BegunLate int `json:"begun_late"`
 }
 
 // Faults counts the workload's strikes, and the faults that were made by other means.
@@ -227,6 +229,7 @@ func (r *Report) countBallots() {
 		r.Ballots.Acknowledged += len(p.Acknowledged)
 		r.Ballots.Lost += p.Lost
 		r.Ballots.LostOwed += p.LostOwed
+		r.Ballots.BegunLate += p.BegunLate
 		r.Ballots.EarliestLost = max(r.Ballots.EarliestLost, round(p.EarliestLost))
 		for _, cast := range p.Casts {
 			r.Ballots.Sent[string(cast.Kind)]++

@@ -38,6 +38,9 @@ func (r *Report) writeCounts(w io.Writer) {
 		r.Ballots.Acknowledged, r.Ballots.Valid, r.Ballots.Batches, tallied(r.Ballots.Refused))
 	fmt.Fprintf(w, "\t%d lost, of which %d were owed, and the earliest began %.1f s early; %d counted after the close; %s each\n",
 		r.Ballots.Lost, r.Ballots.LostOwed, r.Ballots.EarliestLost, r.Ballots.CountedAfterClose, size(uint64(r.Bytes.Ballot)))
+	if r.Ballots.BegunLate > 0 {
+		fmt.Fprintf(w, "\t%d more have no receipt, since the lab began them after their close; it says nothing of those\n", r.Ballots.BegunLate)
+	}
 	fmt.Fprintf(w, "faults\t%d of %d landed; %d more were not in the workload\n", r.Faults.Landed, r.Faults.Planned, r.Faults.Other)
 	for _, missed := range r.Faults.Missed[:min(len(r.Faults.Missed), worstShown)] {
 		fmt.Fprintf(w, "\tmissed %s\n", missed)
