@@ -87,6 +87,7 @@ func check(h *History) *checker {
 	c.service()
 	c.settings()
 	c.editions()
+	c.fifthEdition()
 	c.bundles()
 	if h.LiarHasKey && (h.Figures[beatsTaken] == 0 || h.Figures[replaysJudged] == 0) {
 		c.fail("run: the ledger could not read the liar's beats or bundles")

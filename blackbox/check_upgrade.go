@@ -4,6 +4,7 @@ package main
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
 )
@@ -61,5 +62,23 @@ func (c *checker) carried(p *Poll) {
 		c.tally["polls carried with no key"]++
 	default:
 		c.tally["polls carried with their key"]++
+	}
+}
+
+// fifthEdition checks that it began only once the last node was upgraded, and that some poll took votes on both sides of that: P67.
+func (c *checker) fifthEdition() {
+	if c.Rolled == 0 {
+		return
+	}
+	if c.editionAt(c.Rolled) != 4 || c.editionAt(forever) != 5 {
+		c.fail("P67: the log was in edition %d at the last node's upgrade, and ends in %d", c.editionAt(c.Rolled), c.editionAt(forever))
+	}
+	for _, p := range c.Polls {
+		if taken := c.takenAt(p); len(taken) > 0 && c.editionAt(slices.Min(taken)) < c.editionAt(slices.Max(taken)) {
+			c.tally["polls with votes in two editions"]++
+		}
+	}
+	if c.tally["polls with votes in two editions"] == 0 {
+		c.fail("run: no poll took votes both before and after edition 5 began; play more rounds")
 	}
 }

@@ -16,6 +16,7 @@ type History struct {
 	Args         string
 	Began, Calm  int64 // Calm is when the last poll and fault were over
 	Upgraded     int64 // when a network of version 2 was killed, to be upgraded
+	Rolled       int64 `json:",omitempty"` // when the last node of version 3.1 was stopped, to be upgraded
 	Edition      int   // of the genesis
 	Retention    int64 // if it is short enough for history to be dropped
 	Doomed       bool

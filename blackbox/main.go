@@ -53,6 +53,7 @@ var (
 	misuse       = flag.Bool("misuse", false, "with -liar: it also signs false tickets, beats, bundles and Helds")
 	errands      = flag.Bool("errands", false, "an organiser also creates polls and issues passes, with commands that are killed halfway")
 	from         = flag.String("from", "", "the folder of a build of version 2: found the network with that, kill it at the second close, and upgrade it")
+	rolling      = flag.String("rolling", "", "the folder of a build of version 3.1: found the network with that, and upgrade one node at a time")
 	withLoss     = flag.Bool("loss", false, "begin with a reset that loses polls, ballots and payments, and play the rest in the new era")
 	withMeeting  = flag.Bool("meeting", false, "each round also has a motion on one standing roll, whose members, votes and close change at the last moment")
 	withClub     = flag.Bool("club", false, "an organiser also keeps a standing roll, and holds locked polls with callbacks on it, by commands that are killed halfway")
@@ -192,8 +193,14 @@ func run() (file string) {
 	if *withClub {
 		bank.Go(w.newUser(users).runClub)
 	}
+	var rollout sync.WaitGroup
+	if *rolling != "" {
+		rollout.Go(func() { w.rollOut(rand.New(rand.NewPCG(*seed, 3))) })
+		group.Go(rollout.Wait)
+	}
 	if *withUnion {
-		bank.Go(w.newUser(users).runUnion)
+		u := w.newUser(users)
+		bank.Go(func() { rollout.Wait(); u.runUnion() })
 	}
 	for name, errand := range desks {
 		bank.Go(func() { w.organise(name, errand) })

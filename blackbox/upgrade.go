@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"os/exec"
 	"path/filepath"
@@ -46,7 +47,7 @@ func (w *world) upgrade(rng *rand.Rand) {
 	}
 	endDoubt := s.doubt(w.operators[1])
 	defer endDoubt()
-	w.awaitEdition()
+	w.awaitEdition("P45", 3)
 	var group sync.WaitGroup
 	for n := range late {
 		group.Go(func() { s.upgradeLate(n) })
@@ -68,14 +69,14 @@ func (s *strike) upgradeLate(n *node) {
 	}
 }
 
-func (w *world) awaitEdition() {
+func (w *world) awaitEdition(promise string, number uint32) {
 	for until := now() + 30_000; now() < until; nap(20) {
 		var status api.GetStatusResponse
-		if call(anyOf(w.replicas()...), "GetStatus", 200, &api.GetStatusRequest{}, &status); status.Edition >= 3 {
+		if call(anyOf(w.replicas()...), "GetStatus", 200, &api.GetStatusRequest{}, &status); status.Edition >= number {
 			return
 		}
 	}
-	w.alarm("P45: edition 3 has not begun 30 s after the upgrade")
+	w.alarm("%s: edition %d has not begun 30 s after the upgrade", promise, number)
 }
 
 // awaitHandIn waits until the boxes have the ballots that version 2 left with its operators: docs/old-ballots.md.
@@ -187,8 +188,8 @@ func (n *node) isOld() bool { return *from != "" && !n.upgraded.Load() }
 func (n *node) isLeftBehind() bool { return n.isOld() && n.isUpgraded() }
 
 func (n *node) program() string {
-	if n.isOld() {
-		return filepath.Join(*from, "quorumglass")
+	if older := cmp.Or(*from, *rolling); older != "" && !n.upgraded.Load() {
+		return filepath.Join(older, "quorumglass")
 	}
 	return n.bin
 }

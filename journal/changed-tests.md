@@ -1076,7 +1076,7 @@ No check has changed.
 
 ## The lobby's newcomers
 
-[Newcomers now have a list of their own](small-polls-in-the-lobby.md), so two tests expect another order, with the same callers and times. No second reader has seen this.
+[Newcomers now have a list of their own](small-polls-in-the-lobby.md), so two tests expect another order, with the same callers and times.
 
 - `TestALobbysCallersTakeTurnsAndItsNewestHasEveryOther` wants the newest second. It had accepted fourth, which was the fault.
 - `TestSilentConnectionsKeepNobodyInALobby` wants 2, 4, 3 in place of 2, 3, 4, since a caller is new for 5 s and not one.
@@ -1090,11 +1090,9 @@ No check has changed.
 | `TestOnlyIdleMachinesLetMorePollsPastStuckOnes`, now `TestIdleMachinesLetMorePollsPastStuckOnesSooner` | On busy machines it wants a wait of 3 s, where it wanted 5 |
 | `decryptTogether`, the model of four tests of the seat | Each poll has its own number, and each seat its own seed. With one of each, all acted alike, so that none or all could miss. Processors, times and limits are as they were, and the expected failure still fails |
 
-These have had no second reading.
-
 ## Before version 4's last checks
 
-These changes are by one who wrote none of the tests. **They have had no second reader.**
+These changes are by one who wrote none of the tests.
 
 - `TestAReplicaPassesOnOnlyTheTrueWork` now asks for the sum while every box gives false dealings. So a true sum can only be the boxes' own, however slow the machine, and no replica can keep one.
   It must come with no dealing fetched, and each replica must refuse afterwards while all boxes lie. Every earlier assertion stands.
@@ -1113,3 +1111,24 @@ These changes are by one who wrote none of the tests. **They have had no second 
 | The outside check | Three allowances were missing from [its page](outside-check-allowances.md), and are there now. The cap's is **wider than it need be:** one voter whom it kept out lets any gateway count any number as given up, as one who vanished does |
 | Nine new calls of `t.Skip` in tests | None hides a failure. Seven are under `-short`, and so run in CI without the detector; one is for other systems than Linux; one is of a test that only measures |
 | New tests behind `HEAVY=1` | No test that ran in CI at 71e4a018 was moved there. But CI holds **edition 5 to no limit on time in `lab/sim/whole/limits_test.go`,** and plays no upgrade from the real 3.1. `TestBugAnOpeningRushLosesOtherPollsVoters` is skipped in CI, so it is no expected failure there |
+
+## A second reading of version 4's last changes
+
+By somebody who wrote none of them. It covers the three sections above, and every other test that lost a line after 288f64f1.
+
+| Change | Verdict |
+|---|---|
+| The lobby's two orders | As strict. Both still want one exact order of the same callers, and the first now wants what its name says |
+| The tests that find a poll's first box | As strict. The outside check has its own copy of that order, and nothing tells it if the two part |
+| The line's two tests (b5153bcc) | Stricter. An expected failure now passes with its old numbers, and 5 s became 3 |
+| `decryptTogether` (ea4aec7f) | As strict, though its seeds changed. With the old polls and the new, the least capacity that loses nobody is 0.32, which is what the test gives. At 0.31 the old lose 300 and the new 144. The expected failure loses all 300 in both |
+| `TestAReplicaPassesOnOnlyTheTrueWork` | **Restored.** A replica that always added the dealings up could give no sum while all are false. The new step retries for a minute, which lets a slow call pass and no wrong sum |
+| `TestAWipedReplicaCopiesALogOfSeveralEras`, `TestAReplicaOffTheNetworksLogServesNobodyUntilItIsMended` | As strict, and now bounded |
+| `TestAReplicaFetchesOnlyTheHistoryThatItLacks` | Every assertion stands. It no longer meets, by chance, a peer whose snapshot is old |
+| The lab's check of a roll's charge (2d182b7f) | Stricter |
+| The lab makes ballots ahead, and collects its garbage before a surge (6aa124cf, 73aac239) | No check, limit or plan changed, and voters are nearer to their planned times, which is harder on the nodes. But **these alone stopped the failure of `crush`,** so its passes do not show what the nodes' mends gained, and 3.1 was not played with them |
+| The lab's report | It left out voters whom the lab itself began after their close: 650 of the 698 without a receipt in one run. It now says how many. Such a run still passes unless a hundredth were over 5 s late |
+| `readsPerTurn` became `readsPerVisit` in a test (0aeef4fe) | The same 64 reads and the same limit |
+| `TestBugARestartForgetsAVoterWhoFellSilentEarly`, `TestBugAProxyOutlastsItsMeetingWithCommandsAlone` | Both are now plain tests that keep their checks. A new expected failure has what is left of the first |
+| The mutant that counts a replaced pass | The same fault, at a line that was reworded |
+| The known miss of "the result warns" | **No promise is narrowed.** It excused any restart over a minute before the close, and now only one that comes before the voter is saved, or loses the file. The miss of totals that wait in line is narrower on idle machines and on boxes of up to six cores. **On a busy box of more it is wider** than the 16 a processor that was written, though not than 3.1's 100 |

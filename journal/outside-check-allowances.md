@@ -55,6 +55,8 @@ Of liars it allows what [SECURITY.md](../SECURITY.md#who-must-collude) does:
 | `-loss` | the run begins with a reset with loss, under load, and goes on in the new era. That loses a poll, a result, ballots, a replaced link, and a payment for which another was refused. Each is then tried again. One replica takes no part, and returns with the lost log |
 | `handovers` | a keeper retires, is lost and barred, or is added, about a close. In `fumble` a replica is killed meanwhile. Leavers' disks are destroyed as soon as `finish` agrees |
 | `-meeting` | motions on one standing roll are closed early, by rival moves, or early and then later. Members join, get new links and change their votes as those close |
+| `-union` | elections with a regional contest, proxies across regions and paper ballots, by commands that are killed halfway. A proxy is withdrawn, or all lapse, in mid-election |
+| `-rolling` | a network of version 3.1 is upgraded one node at a time, each gateway and replica about a close, amid the other faults |
 | `-retention` | history is dropped during the run, while every node is asked for old receipts and rows. Then replicas and boxes are wiped, and all is read again |
 | `amend-leader`, `changes` | the settings are changed while nodes are killed. In `changes` two proposals race for one number, to add or drop a gateway and change a price, and their commands are killed too |
 | always | some voters send a stub and upload after the close, vanish, show false tickets, change their vote twice at once, or vote again with a new pass. Two polls share a standing roll, and some move their close at the last moment. A fault of a replica's disk strikes its box's folder too |

@@ -70,6 +70,18 @@ Sources of P1 to P44 are the documents of version 2.0. Where one narrowed a prom
 | P61 | operators.md | | Not checked. |
 | P62 | settings.md | | Only the keepers' part of each charge is worked out again. |
 | P63 | requesters.md | | Not checked. |
+| P64 | whole-election.md | | Kill `election create` halfway. Give each member a weight of their own, and have them try both contests. Moving a member is not tried. |
+| P65 | meetings.md "Proxies" | | Give proxies across regions. Withdraw one, or let all lapse, in mid-election, and vote with each link. |
+| P66 | whole-election.md "Paper ballots" | | List senders who voted in one contest, in both, by proxy, and not at all. |
+| P67 | upgrading.md; the changelog | | Found with 3.1, and restart each gateway and replica about a close, amid other faults. |
+| P68 | promises.md "Receipts" | | Violations go under P22. |
+| P69 | boxes.md | | Strike the box that carries them. Audit with Q − 1 gone. Violations go under P2, P4 and P30. |
+| P70 | meetings.md | | Only that another pass changes no vote, under P20. An ended pass's own change is not tried. |
+| P71 | ballot-path.md "When it comes" | | Not checked: the outside check allows such a seal its old wait. The lab's checker has it. |
+| P72 | meetings.md | | Not checked. |
+| P73 | ledger.md; runbook | | Give every replica an old disk. Violations go under P8. |
+| P74 | team.md | | Not checked. |
+| P75 | the changelog | | Not checked: the outside check lets such a replica exit, and asks nothing of it. |
 
 A review of version 2.1 found seven subjects missing. Voters who reach no gateway, and false warnings, are P51. Replacing members, gateways and keepers is P56, P51 and P54. Bounded growth is P57.
 Drawing only able operators, cost and capacity, and commands' timeouts are P61 to P63.
