@@ -99,7 +99,7 @@ func (c *checker) money(due map[string]int64) {
 				c.fail("P26: leaf %d gives each keeper %d of a charge of %d", i, each, e.Charge.Amount)
 			}
 			c.keepersPart(e, len(keepers))
-			price := writeCharge
+			price := writeCharge * uint64(max(1, len(e.GetRollChanged().GetGenerations()))) // for each link that is replaced
 			if e.GetRollMade() != nil {
 				price = drawCharge
 			}

@@ -104,6 +104,13 @@ func (c *checker) bundles() {
 	for _, s := range c.Sittings {
 		listed += int(c.minutesOf(s).final.GetTurnout().GetBallots()) // which lockedRecord holds to the receipts
 	}
+	for _, s := range c.Elections {
+		for _, step := range s.Steps {
+			if step.Exit == 0 && (step.What == votes || step.What == votesByProxy) {
+				listed++
+			}
+		}
+	}
 	if logged != listed {
 		c.fail("P2: the log's bundles have %d rows, and the polls %d", logged, listed)
 	}

@@ -12,9 +12,10 @@ import (
 )
 
 // calm has the history of "-loss -replicas 4 -signers 3 -seed 0 -rounds 1 -load 60 -operators 14 -errands -faults none", and that of an upgrade,
-// with "-from OLD_BIN -rounds 3 -load 30" and no loss or errands; and of a club, with "-club -rounds 4 -load 20 -faults none,kill-leader,restart-gateway,none".
+// with "-from OLD_BIN -rounds 3 -load 30" and no loss or errands; and of a club, with "-club -rounds 4 -load 20 -faults none,kill-leader,restart-gateway,none",
+// and of a union, with "-union" in its place.
 // Save others if History changes.
-var calm = []string{"testdata/calm.json.gz", "testdata/upgrade.json.gz", "testdata/club.json.gz"}
+var calm = []string{"testdata/calm.json.gz", "testdata/upgrade.json.gz", "testdata/club.json.gz", "testdata/union.json.gz"}
 
 // handedOver is of "-replicas 4 -signers 3 -operators 14 -rounds 2 -period 20s -load 40 -meeting -retention 30s -faults retire-leader,retire-follower",
 // on a crowded machine.
