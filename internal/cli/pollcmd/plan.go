@@ -307,7 +307,7 @@ func checkNotCut(node *yaml.Node, key string) error {
 var bareInteger = regexp.MustCompile(`^(0|-?[1-9]\d*)$`)
 
 // checkNoSplitNumber refuses a comma between two digits, as in [$1,500, $2,750], which may be within a number or between
-// two. Only a list of bare integers with no space after any comma, as [10,20,50], is taken as it stands, unless it may have thousands.
+// two. Only a list of bare integers in order, with no space after any comma, as [10,20,50], is taken as it stands.
 func checkNoSplitNumber(items []*yaml.Node) error {
 	var split *yaml.Node
 	var text string
@@ -322,20 +322,21 @@ func checkNoSplitNumber(items []*yaml.Node) error {
 			split, text = right, left.Value+","+right.Value
 		}
 	}
-	if split == nil || (isBare && !mayHaveThousands(items)) {
+	if split == nil || (isBare && isInOrder(items)) {
 		return nil
 	}
 	return fmt.Errorf("line %d: %q would be split at its comma; put the whole text in quotes, or a space after a comma between two", split.Line, text)
 }
 
-// mayHaveThousands is true of bare integers such as [1,500,2,750], where a later one has three digits and they neither rise nor fall.
-func mayHaveThousands(integers []*yaml.Node) bool {
+// isInOrder is true of integers that rise or fall, which [1,500,2,750] and [1,50,2,75] do not.
+func isInOrder(integers []*yaml.Node) bool {
 	rising := func(a, b *yaml.Node) int {
-		return cmp.Or(cmp.Compare(len(a.Value), len(b.Value)), cmp.Compare(a.Value, b.Value))
+		x, _ := strconv.ParseFloat(a.Value, 64)
+		y, _ := strconv.ParseFloat(b.Value, 64)
+		return cmp.Compare(x, y)
 	}
 	falling := func(a, b *yaml.Node) int { return rising(b, a) }
-	return slices.ContainsFunc(integers[1:], func(n *yaml.Node) bool { return len(n.Value) == 3 && n.Value[0] != '-' }) &&
-		!slices.IsSortedFunc(integers, rising) && !slices.IsSortedFunc(integers, falling)
+	return slices.IsSortedFunc(integers, rising) || slices.IsSortedFunc(integers, falling)
 }
 
 var leadingZero = regexp.MustCompile(`^[-+]?0[\d_]`)

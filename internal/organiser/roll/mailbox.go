@@ -44,12 +44,25 @@ func splitAddress(address string) (account, tag, domain string) {
 	return account, tag, domain
 }
 
+// sisterDomains are those at which a provider gives an account the same name as at its main one.
+var sisterDomains = map[string]string{
+	"@me.com": "@icloud.com", "@mac.com": "@icloud.com",
+	"@protonmail.com": "@proton.me", "@protonmail.ch": "@proton.me", "@pm.me": "@proton.me",
+	"@ya.ru": "@yandex.ru", "@yandex.com": "@yandex.ru",
+}
+
+// splitInbox is [splitAddress] for raising a doubt, where a mistake costs only a question.
+func splitInbox(address string) (account, tag, domain string) {
+	account, tag, domain = splitAddress(address)
+	return account, tag, cmp.Or(sisterDomains[domain], domain)
+}
+
 // Inbox is the same for voters whose mail probably arrives in one place. For one with a member number or no address, it is their key.
 func (v Voter) Inbox() string {
 	if v.Email == "" || v.MemberNo != "" {
 		return v.looseKey()
 	}
-	account, _, domain := splitAddress(v.looseKey())
+	account, _, domain := splitInbox(v.looseKey())
 	return account + domain
 }
 

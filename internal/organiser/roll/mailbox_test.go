@@ -2,6 +2,7 @@ package roll_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -16,6 +17,7 @@ func TestSpellingsOfOneMailbox(t *testing.T) {
 		{"a.b@example.org", "ab@example.org"}:                     false,
 		{"ab+club@example.org", "ab@example.org"}:                 false,
 		{"a.b@gmail.com.example.org", "ab@gmail.com.example.org"}: false,
+		{"ab@me.com", "ab@icloud.com"}:                            false,
 		{"+a@gmail.com", "+b@gmail.com"}:                          false,
 	} {
 		if a, b := roll.Mailbox(pair[0]), roll.Mailbox(pair[1]); (a == b) != isSame {
@@ -31,6 +33,10 @@ func TestOnePersonUnderTwoSpellingsOfAMailboxIsADoubt(t *testing.T) {
 		{"Voter One,v@example.org", "one VOTER,v+club@example.org"}:         true,
 		{"Voter One,v+home@example.org", "Voter M. One,v+club@example.org"}: true,
 		{"Voter One,v@bücher.example", "Voter One,v@xn--bcher-kva.example"}: true,
+		{"Voter One,v@me.com", "Voter One,v@icloud.com"}:                    true,
+		{",v@protonmail.com", ",v@pm.me"}:                                   true,
+		{"Voter One,v@ya.ru", "Voter One,v+club@yandex.ru"}:                 true,
+		{"Voter One,v@me.com", "Voter One,v@proton.me"}:                     false,
 		{",v@example.org", ",v+club@example.org"}:                           true,
 		{",v@example.org", "Voter One,v+club@example.org"}:                  true,
 		{"Voter One,v@example.org", ",v+club@example.org"}:                  true,
@@ -59,5 +65,13 @@ func TestOnePersonUnderTwoSpellingsOfAMailboxIsADoubt(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestANewcomerIsKnownAtAnotherDomainOfTheirProvider(t *testing.T) {
+	member, _ := roll.Voter{Email: "v@me.com"}.Signs()
+	newcomer, _ := roll.Voter{Email: "v@icloud.com"}.Signs()
+	if !slices.Equal(member, newcomer) {
+		t.Errorf("the signs are %q and %q", member, newcomer)
 	}
 }

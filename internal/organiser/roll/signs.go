@@ -13,7 +13,7 @@ import (
 func (v Voter) Signs() (signs, aliases []string) {
 	address := Voter{Email: v.Email}.looseKey()
 	local, _, _ := strings.Cut(address, "@")
-	if account, tag, domain := splitAddress(address); tag != "" {
+	if account, tag, domain := splitInbox(address); tag != "" {
 		signs, aliases = append(signs, account+tag+domain), append(aliases, account+domain)
 	} else if address != "" {
 		signs = append(signs, account+domain)
