@@ -20,6 +20,6 @@ A text cell with one mark and three digits after it needs the mark stated. No ot
 
 ## Commas in YAML
 
-An unquoted comma between two digits is refused, in a list of texts or between braces. A list of bare integers with no spaces is spared, since `[10,20,50]` is common. `[1,500, 2,750]` and `[1,000,2,000]` are refused. At first that left `[1,500,2,750]` as four options, as in version 3.1. Such a list is now refused if a later item has three digits and the items neither rise nor fall. Refusing all with three digits would have refused `[100,200,500]`. The rule only ever refuses, and its cost is a space after each comma of `[101,205,103]`. `[1,500]` is still two options, since one would be no choice.
+An unquoted comma between two digits is refused, in a list of texts or between braces. A list of bare integers with no spaces is spared, since `[10,20,50]` is common. `[1,500, 2,750]` and `[1,000,2,000]` are refused. At first that left `[1,500,2,750]` as four options, as in version 3.1. Such a list is now refused if a later item has three digits and the items neither rise nor fall. Refusing all with three digits would have refused `[100,200,500]`. The rule only ever refuses, and its cost is a space after each comma of `[101,205,103]`. The final checks found that `[1,50,2,75]`, two prices with decimal commas, was still four options. So the test of three digits went, and a bare list is taken only in order. `[1,500]` is still two options, since one would be no choice.
 
 Refusing every unquoted text in brackets would have refused `[Ada, Bram]`, which every guide has.

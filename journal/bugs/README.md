@@ -189,6 +189,8 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A damaged proof kept a sound ciphertext from the total](damaged-proof-blocks-the-total.md)
 - [A running box did not mend a lost folder](lost-folder-is-not-mended.md)
 - [The disk's reserve kept a poll from its tally](reserve-blocks-the-total.md)
+- [A nearly full box refused shares, and a poll failed](full-box-refused-shares.md)
+- [A wait for a result outlasted the poll's failure](wait-outlasted-a-failed-poll.md)
 - [One bit of padding cost a member its key](free-room-bit-costs-the-key.md)
 - [A bar beside a restored machine lost confirmed ballots and money](bar-beside-a-restored-machine.md)
 - [After a handover the offline copy did not start, or made a reset a loss](offline-copy-after-a-handover.md)

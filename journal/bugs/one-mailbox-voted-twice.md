@@ -15,3 +15,5 @@
 `roll.Mailbox` is the stricter relation, for sign-in. It drops a tag only at Gmail, since elsewhere `ann+work` may be another account.
 
 **Tests.** `TestOnePersonUnderTwoSpellingsOfAMailboxIsADoubt` in internal/organiser/roll, and `doubts.txtar`.
+
+**Later.** `ann@me.com` beside `ann@icloud.com` still got two votes, as did the other domains of Proton and Yandex. Those seven domains now raise the doubt, and sign-in is no wider. The list is mostly from memory, and a wrong entry costs one question. An employer's own two domains cannot be known. To ask about any like name and account at two domains would ask of every large roll.

@@ -1,6 +1,8 @@
 package box_test
 
 import (
+	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +13,8 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/net/erawatch"
 	"github.com/quorumglass/quorumglass/internal/node/box/disktest"
 	"github.com/quorumglass/quorumglass/internal/node/box/store"
@@ -152,6 +156,45 @@ func TestANearlyFullShardTakesSharesAndNoDealings(t *testing.T) {
 		all, _ := k.logged(poll.ID, 4)
 		k.wantOwed(0, false, all...)
 	})
+}
+
+func TestABoxWithNoRoomForCiphertextsStillTakesShares(t *testing.T) {
+	runKeeping(t, time.Hour, func(k *keeping) {
+		job := k.Request(k.Spec(15 * time.Second)).ID
+		k.disk(k.Boxes[0]).Free.Store(disktest.Size / 100)
+		poll := k.voteIn(job)
+		k.Boxes[2].Kill()
+		k.wantCounted(poll)
+	})
+}
+
+func TestAnObserverHearsThatAPollFailedWithoutItsBoxes(t *testing.T) {
+	for name, isWiped := range map[string]bool{"down": false, "wiped": true} {
+		t.Run(name, func(t *testing.T) {
+			runKeeping(t, time.Hour, func(k *keeping) {
+				spec := k.Spec(15 * time.Second)
+				spec.DecryptWindowMs = 30_000
+				poll := k.voteIn(k.Request(spec).ID)
+				for _, node := range k.Boxes {
+					node.Kill()
+				}
+				for _, node := range k.Boxes {
+					if isWiped {
+						k.disks.Store(node, disktest.New())
+						node.Start()
+					}
+				}
+				observer := observing.New(k.Client).NewObserver()
+				defer observer.Close()
+				ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
+				defer cancel()
+				_, err := observer.Await(ctx, poll.ID)
+				if job := must(k.Client.Job(k.Context(), poll.ID)); err == nil || ctx.Err() != nil || err.Error() != fmt.Sprint(client.Failure(job)) {
+					k.t.Errorf("the poll is at %v, and the observer says %v, with its wait at %v", job.Stage, err, ctx.Err())
+				}
+			})
+		})
+	}
 }
 
 // folderOf31 is what version 3.1 would have of a log with one open poll, and no ballots.

@@ -13,13 +13,16 @@ type workStore struct{ o *opening }
 
 func (o *opening) workStore() workStore { return workStore{o} }
 
-// Fit refuses if the box should be sent no work of some kind. Shares may use half of the disk's
-// reserve, since a poll that has given receipts fails without them.
+// shareReserve is the part of the disk's reserve that shares leave free. They may take more than ciphertexts,
+// since a poll that has given receipts fails without them.
+const shareReserve = 1.0 / 16
+
+// Fit refuses if the box should be sent no work of some kind.
 func (w workStore) Fit(kind api.Worked_Kind) error {
 	if kind == api.Worked_KIND_DEALING {
 		return w.o.fitWith(w.o.store.StalledFor(kind), 1)
 	}
-	return w.o.fitWith(w.o.store.StalledFor(kind), bareReserve)
+	return w.o.fitWith(w.o.store.StalledFor(kind), shareReserve)
 }
 
 // Keep is [store.Store.KeepPieces].

@@ -42,21 +42,21 @@ type absence struct {
 	failures map[*client.Gateway]int
 }
 
-func (c *Client) newAbsence() *absence {
-	return &absence{gateways: c.Peers(), tell: c.OnProofsAway, failures: map[*client.Gateway]int{}}
+func (c *Client) newAbsence(tell func(ProofsAwayError)) *absence {
+	return &absence{gateways: c.Peers(), tell: tell, failures: map[*client.Gateway]int{}}
 }
 
-// note takes the end of one try, and the complete poll's record if it got that far.
-func (a *absence) note(g *client.Gateway, complete *api.Job, err error) {
+// note takes the end of one try, and the poll's record if it got that far.
+func (a *absence) note(g *client.Gateway, job *api.Job, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.tell == nil || err == nil {
 		return
 	}
 	a.failures[g]++
-	lacksProofs := complete.GetEdition() >= genesis.FifthEdition && api.ReasonOf(err) == api.Reason_REASON_UNAVAILABLE && !client.Unreached(err)
+	lacksProofs := job.GetEdition() >= genesis.FifthEdition && api.ReasonOf(err) == api.Reason_REASON_UNAVAILABLE && !client.Unreached(err)
 	if lacksProofs && !slices.ContainsFunc(a.gateways, func(g *client.Gateway) bool { return a.failures[g] < triesForProofs }) {
-		a.tell(ProofsAwayError{complete.Id, complete.Requested.Shard})
+		a.tell(ProofsAwayError{job.Id, job.Requested.Shard})
 		a.tell = nil
 	}
 }

@@ -220,12 +220,18 @@ func (o *observation) prepare(ctx context.Context) {
 	for i := range members {
 		members[i] = uint32(i + 1)
 	}
+	// Without its boxes the poll may fail, which is not heard of until this returns.
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	absence := o.observer.client.newAbsence(func(ProofsAwayError) { giveUp() })
 	o.check, _ = client.Ask(ctx, o.observer.client.Client, client.Question[*evidence.ResultCheck]{
 		First:    o.id,
 		Patience: client.BulkPatience,
 		Large:    true,
 		Put: func(ctx context.Context, g *client.Gateway) (*evidence.ResultCheck, error) {
-			return client.PrepareFrom(ctx, g, job, members)
+			check, err := client.PrepareFrom(ctx, g, job, members)
+			absence.note(g, job.Record, err)
+			return check, err
 		},
 	})
 	check := o.check

@@ -96,7 +96,7 @@ func (c *Client) Result(ctx context.Context, id uint64) (*Result, error) {
 
 // ResultFor is [Client.Result], but also opens a locked result if the key is its organiser's.
 func (c *Client) ResultFor(ctx context.Context, key ed25519.PrivateKey, id uint64) (*Result, error) {
-	absence := c.newAbsence()
+	absence := c.newAbsence(c.OnProofsAway)
 	ended, err := client.Ask(ctx, c.Client, client.Question[ending]{
 		First:    id,
 		Patience: client.BulkPatience,
