@@ -44,6 +44,26 @@ We split `cli`, `organiser`, `net/client` and `node/ledger` by concern, and dele
 The splits made packages smaller, and not the source: that grew by 4%. The same commits added edition 5, the witnesses, the lab's crowds and many mends, and these counts cannot tell those from the moves.
 The two cores, `rules.State` and `core.Node`, were not split, and grew. `organiser.Desk` and `ledger.node` are still large.
 
+## At the end of version 4
+
+The first column is version 3.1, the second the day of the splits, and the third d7149688, with both redesigns, elections, teams and founding.
+
+| | 71e4a018 | 659fd4ba | d7149688 |
+|---|--:|--:|--:|
+| Methods of `net/client.Client` | 226 | 119 | 123 |
+| `protocol/rules.State` | 212 | 232 | 244 |
+| `node/ledger/replica/core.Node` | 207 | 213 | 213 |
+| `organiser.Desk` | 182 | 149 | **245** |
+| `node/ledger.node` | 172 | 133 | 153 |
+| Lines of package `cli`, and then its largest part | 12,735 | 5,292 | 6,478 |
+| `organiser` | 10,732 | 6,110 | 9,371 |
+| `net/client` | 7,836 | 3,878 | 3,966 |
+| `node/ledger` | 7,071 | 4,913 | 5,409 |
+| All source | 197,279 | 205,459 | 240,851 |
+| Tests | 109,504 | 116,333 | 132,975 |
+
+**`organiser.Desk` is now the largest type.** Elections, proxies, attendance and paper each put their rules in a package of their own, but their entry points on the desk. It should be split by those concerns next.
+
 ## What was looked for afterwards
 
 - **Dead code.** `go run golang.org/x/tools/cmd/deadcode@latest -test ./...` names the examples, the public `client.LoadKey`, and `intake.RowOfPiece`. The last stays, since it is a format of [edition 5](edition-5.md) whose users are not yet built.
