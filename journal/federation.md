@@ -196,8 +196,55 @@ A carrier on a slow machine then sets its shard's pace: in the second run the ho
 
 `federation-tenth` was not run beside version 3.1, for want of a quiet machine.
 
-## The fourth run
+## Who the 471 were
+
+| In the third run | Voters |
+|---|--:|
+| They began under 40 ms before the close, so no request could have arrived | 117 |
+| They first had to look their poll up, and their ballot then left too late | 295 |
+| Their ballot left 40 to 100 ms before the close | 56 |
+| It left 140 to 190 ms before, for the dead gateway and one that the seals also call unreachable | 3 |
+
+**The look-ups were a fault in the Go client.** It remembered where 4,096 polls' ballots go, and then forgot them all. The lab's voters share a client, so 58% of the last two seconds' ballots waited for a `GetJob`, for up to 1.2 s.
+A voter with a device of their own was never affected. The client now remembers 32,768, and forgets one at a time.
+
+**The warnings follow the rule.** A gateway was absent in the last minute, so every poll with a number that had not voted warns. Most such numbers are the workload's own late and invalid voters.
+
+## Two runs that did not count
 
 5. **Polls are now spread over a shard's boxes, a shard that lags no longer yields, and watches are cheaper. Does that give 20 s?** And are fewer voters lost, now that the lab's client remembers every poll's route? The cluster is as for the third run.
-
 6. **What does the last build give?** The fourth run did not count, and since then the line begins longer and the leader verifies a signature once. The voters get twelve machines of eight cores, so that one poor host matters less.
+
+**Both failed the checker, because the lab sent over 1% of its ballots late.** Each time a host took three quarters of one voters' machine in the last 20 s. That machine also checked its tallies last.
+Every poll was complete in both, and no promise was broken. 400 were audited in each.
+
+| | Fourth | Fifth |
+|---|--:|--:|
+| Build; cores; core-hours | 6d30cf12; 418; 111 | 98e9d4a6; 480; 114 |
+| Ballots sent over 5 s late | 4,774 | 4,330 |
+| Voters who began after the close, and so are not among the lost | about 6,500 | about 6,400 |
+| Lost; owed; the earliest began | 82; 0; 0.1 s early | 132; 0; 0.3 s early |
+| Results: half, 90%, last, s | 19.6, 30.3, 34.2 | 15.1, 24.6, 30.2 |
+| Checked tallies | 20.8, 32.2, 41.6 | 15.9, 26.0, 36.8 |
+| Shards' last totals: the middle one, the last | 30.8, 32.6 | 25.2, 27.1 |
+| The limit as built: the replicas' busy time | 20.5 | 18.5 |
+
+| Until 90% of the tallies: computing, sending, taken by the host, waiting | Fourth | Fifth |
+|---|--:|--:|
+| Replicas, one of them dead for 20 s | 32, 16, 10, 41 | 32, 17, 3, 46 |
+| Boxes | 16, 13, 12, 58 | 18, 17, 8, 56 |
+| Operators | 17, 11, 21, 50 | 17, 14, 11, 56 |
+| Gateways | 19, 14, 7, 60 | 11, 11, 3, 75 |
+| Observers | 14, 10, 16, 59 | 9, 8, 17, 67 |
+
+**The shards now end together, and the leader sets their pace.** Its machine was 10% idle, with 5.5 cores for its process, while the followers' were 20 to 50% idle. About 730 polls ended a second in the fourth run, and 850 in the fifth.
+Its profile is flat: the collector 14%, signatures 12, look-ups 9, watches 9, applying 7 and writing files 7.
+
+**The replicas send far less than we thought.** By its sockets the leader sent 142 MB a second: 51 to operators, 38 to gateways, 29 to boxes and 24 to replicas. The lab adds up all of a machine's interfaces, and behind these tunnels that counts a byte about three times. The figures above, and in [`nation`](nation.md), are too high by as much.
+
+**The lab had a fault too.** It made no ballot ahead while any poll was making its key, so as not to disturb that measurement. Here that is the first seven minutes, and it left the last minute's ballots to be made in the last minute.
+A machine that only votes now keeps one core making them ahead. The workload and the checker are unchanged.
+
+## The sixth run
+
+7. **With its ballots made ahead, does the last build pass?** The cluster is as for the fifth.

@@ -91,7 +91,7 @@ func (p *player) play(ctx context.Context) {
 	crowd := voters.New(voters.Config{
 		Client: p.voting, Cast: p.cast(), Gateways: p.gatewayNames(), Registrar: p.registrar,
 		Log: p.log, Part: p.part, Parts: p.parts, Busy: p.tracker.Busy,
-		Memory: int64(ballotMemory()), OwnCores: len(p.nodeCores) > 0,
+		Memory: int64(ballotMemory()), OwnCores: len(p.nodeCores) > 0, OwnMachine: len(p.local) == 0,
 	})
 	stop := make(chan struct{})
 	defer close(stop)

@@ -43,3 +43,16 @@ func TestAVoterWhoCastsAgainShowsTheirTickets(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAMachineOfItsOwnMakesBallotsAheadWhileKeysAreMade(t *testing.T) {
+	for own, want := range map[bool]int{false: 0, true: 1} {
+		log := history.NewLog(io.Discard, history.Run{Start: time.Now()})
+		c := New(Config{Log: log, Memory: 1 << 20, Busy: func() bool { return true }, OwnMachine: own})
+		c.queue = voterQueue{{due: 3600}, {due: 3601}}
+		for c.next(t.Context()) != nil {
+		}
+		if c.making != want {
+			t.Errorf("with its own machine %v, %d are making ballots", own, c.making)
+		}
+	}
+}
