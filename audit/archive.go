@@ -4,14 +4,12 @@ import (
 	"archive/zip"
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"maps"
 	"path"
-	"reflect"
 	"slices"
 	"strings"
 
@@ -88,29 +86,10 @@ func (f folder) getJSON(name string, message proto.Message) error {
 	if err := api.FromJSON(data, message); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
-	// Readers of JSON differ on all the other ways to spell a message.
-	plain, err := api.ToJSON(message, "")
-	if err != nil || !sameJSON(data, plain) {
+	if !api.IsSpeltAs(data, message) {
 		return fmt.Errorf("%s is not spelt as the API writes it", name)
 	}
 	return nil
-}
-
-// sameJSON takes sound JSON. An export differs from the API's spelling only in white space, which is far quicker to see.
-func sameJSON(a, b []byte) bool {
-	var shortA, shortB bytes.Buffer
-	if json.Compact(&shortA, a) == nil && json.Compact(&shortB, b) == nil && bytes.Equal(shortA.Bytes(), shortB.Bytes()) {
-		return true
-	}
-	return reflect.DeepEqual(valueOf(a), valueOf(b))
-}
-
-// valueOf takes sound JSON, and keeps its numbers as they are written.
-func valueOf(text []byte) (value any) {
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.UseNumber()
-	decoder.Decode(&value)
-	return value
 }
 
 func (f folder) names() []string { return slices.Sorted(maps.Keys(f)) }

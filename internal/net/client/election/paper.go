@@ -28,6 +28,9 @@ func ParsePaper(file []byte) (*api.Paper, error) {
 	if err := api.FromJSON(file, paper); err != nil {
 		return nil, fmt.Errorf("this is not a return of paper ballots: %w", err)
 	}
+	if !api.IsSpeltAs(file, paper) {
+		return nil, errors.New("this return of paper ballots is not spelt as the API writes it, so it has been rewritten since it was signed")
+	}
 	return paper, nil
 }
 
