@@ -234,6 +234,7 @@ before this repository and is not in it.
 | [paper](paper.md) | striking off only after the close, a request that says it takes paper, and what paper does to quorums, minimums and weights |
 | [trial-of-an-election](trial-of-an-election.md) | an election run from the guide by a stranger, by command and on the page, under faults |
 | [trial-of-the-unions-election](trial-of-the-unions-election.md) | 12,000 members from import to certificate in the console, under faults; weights, proxies and the lock in JavaScript |
+| [trial-of-paper-and-proxies](trial-of-paper-and-proxies.md) | elections with paper and meetings with proxies, by command and by a team, under faults; the rule for a proxy's end |
 | [a-meetings-pages](a-meetings-pages.md) | how 500 open pages learn of a motion, and which poll a link means |
 | [one-ballot-of-contests](one-ballot-of-contests.md) | how a link finds its contests, why each keeps its own booth, and what three cost beside one |
 | [changing-a-vote](changing-a-vote.md) | the change code, the parent ballot, and why a repeat undoes nothing |

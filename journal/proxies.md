@@ -37,6 +37,6 @@ None of the others was built. The rule costs a row one mask and two comparisons.
 - **A motion.** A console used to let an open motion finish before it ended the proxies. Now a motion closes by the end, and none opens in the last two minutes. Nor can it be extended beyond the end. A chair who brings the end forward does cut holders off.
 - **The giver** has no link from the end until the organiser gives them one. A link that was issued beforehand would have a higher generation, and so would vote during the meeting too.
 - **Polls of edition 4** on such a roll refuse an ended proxy's first ballot. They let any replaced pass change its vote, and so this one too.
-- **Tools of 3.1** were tried on such a poll. Both audits fault it, for a change that its author did not sign, so neither passes a poll whose rule it lacks. `vote` cast a proxy before the end, and was refused after it.
+- **Tools of 3.1** were tried on such a poll. Both audits fault it, for a change that its author did not sign, so neither passes a poll whose rule it lacks, [but for a quick audit](trial-of-paper-and-proxies.md#the-rule-for-a-proxys-end). `vote` cast a proxy before the end, and was refused after it.
 - **Under edition 4** no replica can read the write, and it stayed unsettled for minutes. So the first proxy asks for the edition beforehand.
 - **Lost:** the log now shows which voter numbers are proxies. Before, a proxy looked like any replaced link.
