@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -105,8 +106,9 @@ func TestAMemberCountsOnceThoughTheLedgerLosesTheirReplacement(t *testing.T) {
 		s.Network.Stop()
 		var err error
 		dirs := []string{replica.KeysDir, replica.DataDir, replica.BoxDir}
-		for _, gateway := range s.Network.Gateways { // which would otherwise witness the loss, and keep the ledger closed
-			dirs = append(dirs, gateway.KeysDir)
+		// A gateway that witnessed the loss would keep the ledger closed, and an operator would exit.
+		for _, node := range slices.Concat(s.Network.Gateways, s.Network.Operators) {
+			dirs = append(dirs, node.KeysDir)
 		}
 		for _, dir := range dirs {
 			err = errors.Join(err, clitest.CopyFolder(dir+from, dir+to))
