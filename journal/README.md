@@ -47,7 +47,7 @@ before this repository and is not in it.
 | [gateways-in-edition-5](gateways-in-edition-5.md) | how gateways tell of a dead shard, a crowd and a voter who is too heavy |
 | [crowds-on-real-nodes](crowds-on-real-nodes.md) | why a connection waits only once, every run of a crowd, and what a ballot costs |
 | [the-lobby](the-lobby.md) | why handshakes wait outside, and the table of crowds at its real size |
-| [crowds-on-a-whole-machine](crowds-on-a-whole-machine.md) | three and ten times the best rate, with a lab that keeps up |
+| [crowds-on-a-whole-machine](crowds-on-a-whole-machine.md) | why crowds were not played on many machines |
 | [what-crush-lost](what-crush-lost.md) | why `crush` lost more voters than in 3.1, and how voters who were owed a receipt were lost |
 | [small-polls-in-the-lobby](small-polls-in-the-lobby.md) | how far other polls can be kept from a crowd, and why a ballot's CPU stays at 0.9 |
 | [turns-to-read](turns-to-read.md) | the stall of gateways on many cores, reproduced, and what a turn costs |

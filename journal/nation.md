@@ -201,3 +201,51 @@ Those who sent again a ballot from before the restart can be settled only by ask
 ## The whole, again
 
 **The question, written before the cluster.** Half passed, with its gateways over a third idle. Does the whole? The replicas and the large poll's shard do not divide their work, so no part can say.
+
+**It failed, and lost 1,909,133 voters who were owed a receipt.** It ran once, at 86d9d2f0, on 1,504 cores for 300 core-hours, with the same replicas, boxes and 32 gateways as before, and 88 machines for the voters.
+This time the checker saw it. All four faults landed. All 601 polls were sealed at their last moment, were complete, and warned. Of 7,699,433 voters 5,525,680 had a receipt.
+
+**No answer was wrong.** The checker also says that 546 tallies differ from the acknowledged votes. That is because 24,005 submissions were counted, and still had no answer when the lab gave up, 95 s after the seal.
+A separate script matched every submission against the ledger's lists. Every receipt's ballot was in its sum, no counted ballot had been refused, and all 601 tallies equalled their listed ballots. One poll was audited; seven more audits were drawn, and left no record.
+
+| Seconds | What began | Receipts a second | In the large poll | Others' median wait | Gateways tried |
+|---|---|--:|--:|--:|--:|
+| 40 to 70 | 40,700 a second | 38,300 | 330 | 1.1 | 1.2 |
+| 70 to 100 | 51,000, and a gateway down | 44,300 | 4,200 | 1.1 | 2.2 |
+| 100 to 120 | a keeper down, whose replica led | 24,400 | 1,800 | 5 to 13 | 5.1 |
+| 120 to 140 | it is back, and catches up until 146 s | 19,400 | 1,400 | 27 | 6.8 |
+| 140 to 160 | 40,300 again, and the next leader down | 34,200 | 1,500 | 11 | 5.8 |
+| 160 to 180 | the close comes near | 23,100 | 660 | 29, or never | 12 |
+| 180 to 200 | | 10,900 | 290 | never | 14 |
+| 200 to 230 | the close | 6,500 | 150 | | |
+
+Waits and gateways are of the voters who came then, so the gateways include those that they tried later.
+
+| Share of their cores, until 90% of the receipts | Computing | Sending | On disk | Taken by the host | Waiting |
+|---|--:|--:|--:|--:|--:|
+| Gateways | 27 | 19 | 0 | 18 | 37 |
+| Boxes | 12 | 13 | 1 | 11 | 64 |
+| Replicas, with one dead for a fifth of the time | 28 | 14 | 1 | 17 | 40 |
+| Voters | 34 | 15 | 0 | 15 | 36 |
+
+Half of the tallies were checked after 32.5 s, 90% after 33.7, and the last after 47.7. The seal was 30 s of each.
+
+**The hosts took four times as much as in the half.** Before any fault they took over 30% from eight of the gateways, and over half from four. The lab was a limit too: two voters' machines were a minute late by 60 s, and five more by 80.
+
+**The replicas began it.** With one dead the other three must all sign, and two of those lost 32 and 36% of their time to their hosts. The leader was 14% idle and had calls waiting, while the boxes were 70% idle. Receipts halved at once.
+A sixth of those replicas' time went on `GetFates`, a minute before any close was near. Only the restarted gateway has a reason to ask so much then, but we did not see who asked.
+
+**The gateways finished it.** About a million voters were waiting when the close came near, and each then [tries more gateways](voters-wait-at-two.md). One gateway had 115,000 waiting, refused stubs for want of memory, and had 59 ballots in its line, where it had had 2,300.
+A gateway that is behind gives room to few ballots, so that stubs are dated in time. Here the stubs never ended: they still kept the gateways as busy after the seal. **That is not mended.** A backlog that is not gone 30 s before its close makes the network slower just when it must be faster.
+
+**Why the large poll's boxes are half idle.** In this run, as in the last, they were sent no more than the gateways and the replicas passed. In the half, with all four up, they were 64 to 72% busy at 6,500 a second, with their shard's other polls.
+With one down the other three took 4,700, at 52 to 58% busy, while voters were turned away. Every store then waits for the slowest of three, and a gateway lets only a second's ballots be under way. We did not find what else holds them, and had no profile of those boxes.
+
+**Wrong guess:** that a half which passes with room to spare predicts the whole. Its replicas had half of the work, and its hosts were quiet.
+
+| What to try next | Why |
+|---|---|
+| Larger machines for the replicas, or five of them with three signing | A dead one then leaves a choice of signers, and time to spare |
+| Voters who have a ticket do not hurry while two gateways still answer | That is most of the stubs. It was [rejected once](review-of-crowds.md), since faulty gateways can feign a crowd |
+| A gateway that is behind keeps a share of its time for ballots | Each ballot ends a voter's stubs at every gateway |
+| A restarted gateway reads a poll's counted voters once | It would not ask three replicas about each |
