@@ -248,3 +248,48 @@ A machine that only votes now keeps one core making them ahead. The workload and
 ## The sixth run
 
 7. **With its ballots made ahead, does the last build pass?** The cluster is as for the fifth.
+
+**It passed, in 54.9 s, which is nearly twice the third run's time.** It ran at a87ef932 on 480 cores, for 115 core-hours. All five faults landed, no poll failed or waited for a threshold, and 400 were audited.
+A hundredth of the voters left the lab 8 ms late or more, though a host took much of one voters' machine again. 3,105 results warned of the dead gateway, and 2,951 of those had lost nobody.
+
+171 voters were lost, and none was owed a receipt. Of those, 119 sent under 40 ms before the close, which is less than the way to a gateway, and 51 under 100 ms. One sent 172 ms before, first to the dead gateway. Four more began after their close, by the lab's lateness.
+
+| From the first close to the last tally | Seconds |
+|---|--:|
+| It took | 55.8 |
+| The limit | 1.7 |
+| The limit as built: the replicas' busy time, and the round trips | 28.2 |
+
+| Seconds from the close, or for a key from its request | Polls: half, 90%, last | Shards: half, last |
+|---|--:|--:|
+| Key | 2.3, 3.1, 6.4 | 5.3, 6.4 |
+| Seal | 0.02, 0.7, 12.1 | 11.7, 12.1 |
+| Total | 34.7, 50.4, 52.8 | 52.1, 52.8 |
+| Result | 36.1, 51.6, 54.5 | 53.7, 54.5 |
+| Checked tally | 37.6, 52.0, 54.9 | 54.3, 54.9 |
+
+| Share of their cores, until 90% of the tallies | Computing | Sending | On disk | Taken by the host | Waiting |
+|---|--:|--:|--:|--:|--:|
+| Replicas, one of them dead for 20 s and catching up for 39 | 32 | 17 | 1 | 12 | 38 |
+| Boxes | 11 | 10 | 1 | 9 | 69 |
+| Operators | 14 | 11 | 1 | 14 | 61 |
+| Gateways | 7 | 8 | 0 | 8 | 77 |
+| Observers | 5 | 4 | 0 | 10 | 81 |
+
+**One slow follower set the pace.** The killed leader was not level again until the last poll had ended, so the other three all had to sign. One of them lost 28% of its time to its host, and was 12% idle, with 2,400 to 3,000 entries yet to apply and up to 880 calls waiting.
+The new leader was 40% idle, and the third replica 50%. About 130 polls ended a second for the first 20 s, and 500 after that. That follower's profile has the same shape as the fifth run's leader's, and nothing in the replicas' code changed between them. So we take the host for the cause, and not the build. It was not run again.
+
+## What the six runs show
+
+| Run | The slowest replica that had to sign: taken by its host | The last result, s | Verdict |
+|---|--:|--:|---|
+| First, second | 4% on average; 25 to 50% | never | failed |
+| Third | 6% on average | 28.7 | passed |
+| Fourth | 8 to 23% | 34.2 | failed: the lab was late |
+| Fifth | 2% | 30.2 | failed: the lab was late |
+| Sixth | 28% | 54.5 | passed |
+
+**The aim of 20 s is missed, and the changes since the third run have shown no gain in the last tally.** They made the shards end together. But every replica still works for every poll, so the close lasts as long as the slowest signer's processors need.
+A slow follower also goes on serving its share of watches and reads, while the others have time to spare. To have it send those elsewhere is the first thing to try, if that can be done without restarting hundreds of watches at once.
+
+**Default windows** would seal about a sixth of these polls 27 s later: those with a number that has not voted, for which the dead gateway might have a voter. At 850 a second, their tallies would end at about 33 s. That is by the rule, and was not run.

@@ -93,7 +93,7 @@ may have struck it a millisecond earlier.
 | `nationwide` | a million ballots, with 80 ms round trips, on many machines |
 | `million` | one poll of a million voters, at 2,000 a second, while members, the leader and a gateway are killed; on many machines |
 | `day` | the whole target, 300 polls of 50,000, on many machines; it has never passed. With 32 GiB disks the operators need about 128 |
-| `nation`, `rush-10000`, `outages`, `one-poll`, `scale-N`, `ramp-N` | also only for many machines; see many-machines.md |
+| `nation`, `nation-half`, `rush-10000`, `outages`, `one-poll`, `scale-N`, `ramp-N` | also only for many machines; see many-machines.md |
 | `gateway-at-close`, `replica-at-close` | one gateway, or one replica, is paused, cut off or slowed just before each of several closes |
 | `split-at-close` | the leader is cut off from its peers, but not from clients, at three closes with 3 s windows |
 | `deadlines-80`, `deadlines-200` | polls must fail on time while all replicas, or the leader, are killed, paused and cut off, with 80 or 200 ms round trips. The second does not always pass |

@@ -2,7 +2,7 @@
 
 **The problem.** `nation` had never been run. It is 7.8 million ballots in 200 s, of which 10,000 a second go into one poll for a minute, while a gateway, a keeper and the leader die.
 It needs over 1,000 cores, and 316 core-hours were left. That is one whole run and a few small ones.
-**It was run once, and collapsed. A quarter of it passed the checker, and missed the p99 of 1 s.**
+**It has been run three times, and collapsed each time. [A half of it](#half) passes the checker, and misses the targets for receipts.**
 
 ## The questions, written before each cluster
 
@@ -230,12 +230,12 @@ Waits and gateways are of the voters who came then, so the gateways include thos
 
 Half of the tallies were checked after 32.5 s, 90% after 33.7, and the last after 47.7. The seal was 30 s of each.
 
-**The hosts took four times as much as in the half.** Before any fault they took over 30% from eight of the gateways, and over half from four. The lab was a limit too: two voters' machines were a minute late by 60 s, and five more by 80.
+**The hosts took four times as much as in the half.** Before any fault they took over 30% from eight of the gateways, and over half from four. The lab was a limit too: seven voters' machines were 6 to 74 s late before the keeper died.
 
 **The replicas began it.** With one dead the other three must all sign, and two of those lost 32 and 36% of their time to their hosts. The leader was 14% idle and had calls waiting, while the boxes were 70% idle. Receipts halved at once.
 A sixth of those replicas' time went on `GetFates`, a minute before any close was near. Only the restarted gateway has a reason to ask so much then, but we did not see who asked.
 
-**The gateways finished it.** About a million voters were waiting when the close came near, and each then [tries more gateways](voters-wait-at-two.md). One gateway had 115,000 waiting, refused stubs for want of memory, and had 59 ballots in its line, where it had had 2,300.
+**The gateways finished it.** About 1.6 million voters were waiting when the close came near, and each then [tries more gateways](voters-wait-at-two.md). One gateway had 115,000 waiting, refused stubs for want of memory, and had 59 ballots in its line, where it had had 2,300.
 A gateway that is behind gives room to few ballots, so that stubs are dated in time. Here the stubs never ended: they still kept the gateways as busy after the seal. **That is not mended.** A backlog that is not gone 30 s before its close makes the network slower just when it must be faster.
 
 **Why the large poll's boxes are half idle.** In this run, as in the last, they were sent no more than the gateways and the replicas passed. In the half, with all four up, they were 64 to 72% busy at 6,500 a second, with their shard's other polls.
