@@ -3,10 +3,13 @@
 package main
 
 import (
+	"encoding/hex"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"syscall"
+
+	"github.com/quorumglass/quorumglass/api"
 )
 
 // rollOut follows "One node at a time" in docs/upgrading.md, while the run's faults go on.
@@ -34,6 +37,22 @@ func (w *world) rollOut(rng *rand.Rand) {
 		lock.Unlock()
 	}
 	w.awaitEdition("P67", 5)
+	w.awaitOperatorsEdition()
+}
+
+// awaitOperatorsEdition waits for each one's next heartbeat, before which it can sit on no contest's committee.
+func (w *world) awaitOperatorsEdition() {
+	until := now() + 30_000
+	for _, n := range w.operators {
+		var r api.GetOperatorResponse
+		for ; r.Operator.GetEdition() < 5; nap(20) {
+			if now() > until {
+				w.alarm("P67: the ledger does not know that %s is upgraded, 30 s after edition 5 began", n.name)
+				return
+			}
+			w.persist("GetOperator", 3000, &api.GetOperatorRequest{Identity: must(hex.DecodeString(n.key))}, &r)
+		}
+	}
 }
 
 func (w *world) nextClose(after int64) int64 {
