@@ -179,6 +179,7 @@ before this repository and is not in it.
 | [outside-check-11](outside-check-11.md) | the eleventh: version 4, with total outages, handovers and the upgrade from 3.1 |
 | [outside-check-12](outside-check-12.md) | the twelfth: edition 5, with faults aimed at the boxes that carry dealings and shares |
 | [outside-check-13](outside-check-13.md) | the thirteenth, with a review of the work on 20,000 polls: three bugs |
+| [outside-check-14](outside-check-14.md) | the fourteenth, on version 4, with elections, proxies and the upgrade from 3.1 |
 | [final-checks-3-1](final-checks-3-1.md) | every check of version 3.1's last build, and each alarm |
 | [regressions-of-version-4](regressions-of-version-4.md) | the scripts for version 3.0's bugs, on version 4 in both editions, and the steps that seven need |
 | [final-checks-4](final-checks-4.md) | version 4's last build against old data, old scripts and like inputs, and the two regressions that they found |

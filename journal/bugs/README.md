@@ -894,3 +894,4 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A command that was verified ahead across a handover could part the replicas](foreseen-in-another-era.md)
 - [A request that needed no quote was refused by a long line](whole-request-not-asked-again.md)
 - [Gateways that fell half a minute behind never caught up](repeated-stubs-end-their-own-answers.md)
+- [A pass that was refused long before the close left a false warning](refused-pass-left-a-warning.md)
