@@ -181,6 +181,7 @@ before this repository and is not in it.
 | [outside-check-13](outside-check-13.md) | the thirteenth, with a review of the work on 20,000 polls: three bugs |
 | [outside-check-14](outside-check-14.md) | the fourteenth, on version 4, with elections, proxies and the upgrade from 3.1 |
 | [final-checks-3-1](final-checks-3-1.md) | every check of version 3.1's last build, and each alarm |
+| [workloads-of-version-4](workloads-of-version-4.md) | the workloads, trials, upgrades and schedules on version 4: two bugs mended, and two limits missed |
 | [regressions-of-version-4](regressions-of-version-4.md) | the scripts for version 3.0's bugs, on version 4 in both editions, and the steps that seven need |
 | [final-checks-4](final-checks-4.md) | version 4's last build against old data, old scripts and like inputs, and the two regressions that they found |
 | [last-checks-of-version-3](last-checks-of-version-3.md) | every workload and trial, the soak, 200,000 more schedules, and the tenth outside check |

@@ -12,6 +12,6 @@ Seed 188 then showed a gateway that was cut off for 0.4 s accusing the sound one
 
 **Not chosen.** To excuse the silence of *every* keeper whenever the ledger was out. One failed switch does both, and loses voters. So with boxes inside the replicas, [that false warning stays](faults-across-a-close.md).
 
-**Cost.** The log records no outage of under a second. So that short a silence of most replicas, at a close, now warns, as does a lone replica's of under W however many gateways it has. A cut that an outage or an election mostly covers is still hidden.
+**Cost.** The log records no outage of under a second. So that short a silence of most replicas, at a close, now warns, as does a lone replica's of under W however many gateways it has. A cut that an outage or an election mostly covers is still hidden. With a lone replica [it no longer is](../workloads-of-version-4.md).
 
 **Test.** `go test ./internal/lab/closes -run 'LoneReplicasGateways|WithOneReplica|BoxesThatAnswer|BrieflyCut'`.
