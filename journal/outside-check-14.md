@@ -1,7 +1,7 @@
 # The fourteenth outside check: version 4
 
 It was made by somebody who wrote none of version 4. **No tally was wrong, nothing that was confirmed was lost, and no result lacked a warning that it owed.**
-Of 55 runs, 42 passed and 13 failed. They had 1,693 polls, 75,956 ballots and 455 faults. The checker caught all 134 lies that were planted in `calm`, and the 12 in `union`.
+Of 59 runs, 46 passed and 13 failed. They had 1,801 polls, 83,354 ballots and 478 faults. The checker caught all 134 lies that were planted in `calm`, and the 12 in `union`.
 
 Three or four ran at once on eight cores, with their folders in memory. So real disks' syncs were not met, and the cores were often full for a few seconds.
 
@@ -111,5 +111,9 @@ The seed was 47, or as `run.sh` fixes it. A is 657571f1 with this check's mend, 
 | `lying-peer` | C | 34 | 558 | 8 | passed |
 | `slow-links` | C | 18 | 104 | 0 | passed |
 | `reads` | C | 37 | 1,090 | 9 | passed |
+| `liar-of-two` | C | 22 | 1,346 | 3 | passed |
+| `gateway` | C | 18 | 2,236 | 4 | passed |
+| `hung-leader` | C | 18 | 1,097 | 4 | passed |
+| `carriers` | C | 50 | 2,719 | 12 | passed |
 
-**Not played,** for want of time: `floods`, `whale`, `starve`, `crash`, `liar-of-two`, `boxes`, `boxdisks`, `carriers`, `carriers-inside`, `gateway`, `hung-leader`. `floods`, `whale` and `starve` need all the cores, and the thirteenth check played the rest. The other rig that records histories was not run.
+**Not played,** for want of time: `floods`, `whale`, `starve`, `crash`, `boxes`, `boxdisks`, `carriers-inside`. `floods`, `whale` and `starve` need all the cores, and the thirteenth check played the rest. The other rig that records histories was not run.
