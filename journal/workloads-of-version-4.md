@@ -48,7 +48,7 @@ So members send [copies to further boxes](keys-under-overload.md) when the proce
 
 **`rush-follower` on four cores lost 62 owed voters,** and 136 polls failed as `LedgerUnavailable`. Its cores were over 90% busy, another run may have shared them, and the machine's load reached 280. Operators sent 1.6 GB, where they need 0.8.
 Fourteen voters of eight polls were lost with no warning. Each began about 4 s before the close, and the lab's first try for them came 0.2 s before it or later, so we infer that the lab stood still. The other losses were not traced one by one.
-It passed on eight cores. Version 3.1 passed on four, at a load of 50.
+It passed on eight cores, and on four at a load of 30, with its slowest key in 7.7 s. So did version 3.1 on four, at a load of 50.
 
 ## The upgrade from 3.1
 
@@ -111,6 +111,7 @@ Some polls are meant to fail, or may under their faults. `union` had never had a
 | `rush-follower` | b64e8650 | 4 | 102 of 240 | 455 (62) | **fails** |
 | `rush-follower` | b64e8650 | 8 | 240 of 240 | 49 (0) | a repeat: passes |
 | `rush-follower` | version 3.1 | 4 | 240 of 240 | 53 (0) | passes |
+| `rush-follower` | b64e8650 | 4 | 240 of 240 | 52 (0) | a repeat: passes |
 | `small-crush` | b64e8650 | 4 | 7 of 7 | 7 (0) | passes |
 | `small-rush` | b64e8650 | 4 | 60 of 60 | 0 (0) | passes |
 | `smoke` | 42ff7f1e | 2 | 6 of 7 | 0 (0) | passes |
