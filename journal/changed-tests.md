@@ -1132,3 +1132,15 @@ By somebody who wrote none of them. It covers the three sections above, and ever
 | `TestBugARestartForgetsAVoterWhoFellSilentEarly`, `TestBugAProxyOutlastsItsMeetingWithCommandsAlone` | Both are now plain tests that keep their checks. A new expected failure has what is left of the first |
 | The mutant that counts a replaced pass | The same fault, at a line that was reworded |
 | The known miss of "the result warns" | **No promise is narrowed.** It excused any restart over a minute before the close, and now only one that comes before the voter is saved, or loses the file. The miss of totals that wait in line is narrower on idle machines and on boxes of up to six cores. **On a busy box of more it is wider** than the 16 a processor that was written, though not than 3.1's 100 |
+
+### The changes made during the final checks
+
+Read by somebody who wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| The outside check prices a change to a roll by its replaced links (b0a98d45) | As strict. It still wants one exact price, which is the one that 3.1's settings page gives. No earlier schedule replaced two links in one change |
+| It counts a union's receipts among the log's rows | As strict: the two totals must still be equal |
+| `rolling` waits up to 30 s for the operators' heartbeats, and `rolling-apart` has 14 rounds for 11 | Both were new that day, and changed after a first run failed. The wait is the changelog's step, and raises an alarm if it runs out. The rounds add faults |
+| `TestAMemberCountsOnceThoughTheLedgerLosesTheirReplacement` rolls the operators back too (b64e8650) | As strict. The test needs a loss that nobody witnesses, and keeps every assertion |
+| A machine that only votes makes its ballots ahead (a87ef932) | No check, limit or plan changed. It came between two runs of `federation`, of which the first failed because the lab was late |
