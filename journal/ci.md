@@ -286,3 +286,17 @@ With default settings compactions are far apart, and this gains nothing.
 The failure was the test's own. It wants a savepoint every 50 ms, and a draft is given up at the next. On half a core the peers had none signed for 40 s, so they kept their logs, and the replica had no need of snapshots.
 A wait for any later snapshot was not enough: one run in four then had too little history to be cut short three times. It now waits for one that has all that it missed. On half a core it then passed 8 times of 8, and that wait took up to 112 s of the 300 allowed.
 Spacing such savepoints out in the product was weighed. Real ones are at least 30 s apart, so it would have served only this test.
+
+## At the end of version 4
+
+The target was five passes of five, each under 15 minutes on 32 cores. **It is missed.** These are the whole runs of the last two days, each on a clean clone.
+
+| Commit | Beside other work | Seconds | Outcome |
+|---|---|--:|---|
+| Three before 288f64f1 | one of them | 892 and more | failed, each on other tests |
+| 288f64f1 | no | 817; on another machine 1,023 | passed |
+| a1514e35 | yes, at a load of up to 365 | 1,512 | failed two tests that lagged behind that day's features, and none by chance |
+| 06eb35a1 | no | 1,186 | passed |
+
+In the last, the cores were full for 17 minutes. Then `net/casting`, which began late, ran alone under the detector for over two, so it now starts with the longest.
+The rest is work, and no longer waiting: `organiser` took 675 s, the browser's tests 565, and `protocol/rules` and `net/client` about 490 each.
