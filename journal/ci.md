@@ -297,6 +297,7 @@ The target was five passes of five, each under 15 minutes on 32 cores. **It is m
 | 288f64f1 | no | 817; on another machine 1,023 | passed |
 | a1514e35 | yes, at a load of up to 365 | 1,512 | failed two tests that lagged behind that day's features, and none by chance |
 | 06eb35a1 | no | 1,186 | passed |
+| 6b88b4ec | no | 1,057 | passed |
 
-In the last, the cores were full for 17 minutes. Then `net/casting`, which began late, ran alone under the detector for over two, so it now starts with the longest.
+At 06eb35a1 the cores were full for 17 minutes. Then `net/casting`, which began late, ran alone under the detector for over two, so it now starts with the longest.
 The rest is work, and no longer waiting: `organiser` took 675 s, the browser's tests 565, and `protocol/rules` and `net/client` about 490 each.

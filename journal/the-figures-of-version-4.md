@@ -119,3 +119,19 @@ To make the boxes the limit, `--bin` names a script that gives each box one core
 Nobody was lost, and no poll warned. Every run with two shards beat every run with one, but the three pairs gave 1.68, 1.11 and 1.65 times. The host took time from the two slower closes with two shards, so the true gain may be above 1.26. No pair reached 1.7.
 
 The wait in the boxes' line nearly halves. What follows it, from the total to the first share, does not: its median is 0.21 to 0.34 s with one shard, and 0.23 to 0.31 s with two. We took no profile, so that is the likely limit and not a proven one.
+
+## Crowds with their own connections
+
+At 6dc506d4, on the same kind of machine, with the workloads' times shortened. Today's lab played both builds, in turns, and every run said that the lab was a limit.
+
+| | 3.1 | Version 4 | Ratio | Target |
+|---|--:|--:|--:|---|
+| `crowd-ramp`: the best ten seconds, receipts a second | 685, 891, 772 | 1,052, 1,012, 1,025 | 1.33 | 1.3, narrowly met; 1.15 beside 3.1's best run |
+| `crowd-steady`: CPU for a ballot, ms | 6.50, 4.66, 4.91 | 4.13, 4.42, 4.30 | 0.88 | 0.7, **missed** |
+| `crowd-opening-3`: % of the best rate that was kept | | 54, 62, 58 | | 90, **missed** |
+| Other polls' median wait for a receipt, s | | 34, 16, 18 | | 5 at worst, **missed** |
+| Their voters lost, none of them owed | | 453, 332, 372 | | |
+
+3.1's first ramp failed, with 709 owed voters lost and 3% steal. The rows for ten times the load, for closes and for stalls were not played.
+
+**Version 4's first `crowd-opening-3` failed,** with four violations, of which the three that we saw were of promise 4. One poll failed at 83.6 s, where its deadline was 55.5, and another ended at 79.9 s for 58.1. The cause was not found.
