@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -47,8 +46,9 @@ type holders struct {
 	// former has the addresses that they had, and admitted is the room that they take in a standing roll's poll.
 	former   rollchange.FormerKeys
 	admitted organising.Size
-	// proxiesEndMs goes with the proxies that are among them.
+	// proxiesEndMs is as of a revision of the roll.
 	proxiesEndMs int64
+	revision     uint64
 }
 
 // spareHolders returns them by their poll's passKey.
@@ -58,7 +58,7 @@ func spareHolders(tx *store.Tables) (map[string]holders, error) {
 	all := map[string]holders{}
 	for _, p := range polls {
 		if err == nil && p.IsRoll && p.Number != 0 {
-			h := holders{former: p.Standing.Former, proxiesEndMs: p.Standing.ProxiesEndMs}
+			h := holders{former: p.Standing.Former, proxiesEndMs: p.Standing.ProxiesEndMs, revision: p.Ledger.Revision}
 			h.voters, err = tx.Members.List(p, store.Changed(p))
 			all[passKey(p)] = h
 		} else if err == nil && p.Job.Spec() != nil && p.Standing == nil {
@@ -75,7 +75,9 @@ func spareHolders(tx *store.Tables) (map[string]holders, error) {
 func keepHolders(tx *store.Tables, p *store.Poll, h holders) error {
 	if p.Standing != nil {
 		p.Standing.Former.Add(h.former)
-		p.Standing.ProxiesEndMs = cmp.Or(h.proxiesEndMs, p.Standing.ProxiesEndMs)
+		if h.revision > p.Ledger.Revision {
+			p.Standing.ProxiesEndMs = h.proxiesEndMs
+		}
 		p.Admitted = organising.Size{Voters: max(p.Admitted.Voters, h.admitted.Voters), Weight: max(p.Admitted.Weight, h.admitted.Weight)}
 		return keepMembers(tx, p, h.voters)
 	}

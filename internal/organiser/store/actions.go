@@ -15,8 +15,11 @@ const actionsSchema = `
 		place INTEGER PRIMARY KEY, digest TEXT NOT NULL UNIQUE, record TEXT NOT NULL, roll TEXT NOT NULL, salt TEXT NOT NULL, detail TEXT NOT NULL);
 	CREATE INDEX IF NOT EXISTS actions_by_roll ON actions (roll, place);`
 
+// joinActions also erases the details of each roll that the backup had deleted.
 const joinActions = `INSERT OR IGNORE INTO main.actions (digest, record, roll, salt, detail)
-	SELECT digest, record, roll, salt, detail FROM backup.actions ORDER BY place;`
+	SELECT digest, record, roll, salt, detail FROM backup.actions ORDER BY place;
+	UPDATE main.actions SET salt = '', detail = ''
+	WHERE roll NOT IN (SELECT id FROM main.polls) AND roll IN (SELECT roll FROM backup.actions WHERE salt = '' AND instr(record, '"detail_digest"'));`
 
 const eraseDetails = "UPDATE actions SET salt = '', detail = '' WHERE roll = ?"
 

@@ -2,28 +2,57 @@ package store
 
 import "time"
 
-// attendanceSchema has who is at a standing roll's meeting, and since when. Front is the id of the roll's own row.
-// One who has left keeps a row with no time, so that a restore, which only adds rows, cannot bring them back.
+// attendanceSchema has who is at a standing roll's meeting and since when, and when each last left. Front is the id of the roll's own row.
+// A restore has two accounts of a member, and takes the later. So each change is dated after the one that it undoes, whatever the clock says.
 const attendanceSchema = `
-	CREATE TABLE IF NOT EXISTS attendance (front TEXT, id INTEGER, since_ms INTEGER NOT NULL, PRIMARY KEY (front, id)) WITHOUT ROWID;`
+	CREATE TABLE IF NOT EXISTS attendance (front TEXT, id INTEGER, since_ms INTEGER NOT NULL, PRIMARY KEY (front, id)) WITHOUT ROWID;
+	CREATE TABLE IF NOT EXISTS departures (front TEXT, id INTEGER, time_ms INTEGER NOT NULL, PRIMARY KEY (front, id)) WITHOUT ROWID;`
 
-const dropStrayAttendance = "DELETE FROM main.attendance WHERE front NOT IN (SELECT id FROM main.polls);"
+// everybody is the id of the departure that ends a meeting. It goes for those whom only another copy has checked in, too.
+const everybody = "-1"
+
+const (
+	keepLaterDeparture = " ON CONFLICT DO UPDATE SET time_ms = max(time_ms, excluded.time_ms);"
+	dropDeparted       = `DELETE FROM main.attendance AS a WHERE since_ms <=
+		(SELECT max(time_ms) FROM main.departures WHERE front = a.front AND id IN (a.id, ` + everybody + "));"
+)
+
+const joinAttendance = `
+	INSERT INTO main.attendance SELECT * FROM backup.attendance WHERE true ON CONFLICT DO UPDATE SET since_ms = max(since_ms, excluded.since_ms);
+	INSERT INTO main.departures SELECT * FROM backup.departures WHERE true` + keepLaterDeparture + dropDeparted
+
+const dropStrayAttendance = `
+	DELETE FROM main.attendance WHERE front NOT IN (SELECT id FROM main.polls);
+	DELETE FROM main.departures WHERE front NOT IN (SELECT id FROM main.polls);`
 
 // Attendance is given a standing roll's own row.
 type Attendance struct{ s source }
 
-// Set reports whether that is a change.
+// Set reports whether that is a change. It needs a transaction.
 func (t Attendance) Set(front *Poll, member uint32, isPresent bool) (bool, error) {
-	was, err := one[bool](t.s, "SELECT since_ms > 0 FROM attendance WHERE front = ? AND id = ?", front.ID, member)
-	if err != nil || was == isPresent {
+	since, err := one[int64](t.s, "SELECT since_ms FROM attendance WHERE front = ? AND id = ?", front.ID, member)
+	if err != nil || (since > 0) == isPresent {
 		return false, err
 	}
-	return true, exec(t.s, "REPLACE INTO attendance VALUES (?, ?, iif(?, ?, 0))", front.ID, member, isPresent, time.Now().UnixMilli())
+	now := time.Now().UnixMilli()
+	if isPresent {
+		return true, exec(t.s, `REPLACE INTO attendance SELECT ?1, ?2, max(?3, ifnull(max(time_ms), 0) + 1)
+			FROM departures WHERE front = ?1 AND id IN (?2, `+everybody+")", front.ID, member, now)
+	}
+	if err := exec(t.s, "REPLACE INTO departures VALUES (?, ?, ?)", front.ID, member, max(now, since)); err != nil {
+		return false, err
+	}
+	return true, exec(t.s, "DELETE FROM attendance WHERE front = ? AND id = ?", front.ID, member)
 }
 
-// Clear checks everybody out.
+// Clear checks everybody out. It needs a transaction.
 func (t Attendance) Clear(front *Poll) error {
-	return exec(t.s, "UPDATE attendance SET since_ms = 0 WHERE front = ?", front.ID)
+	err := exec(t.s, "INSERT INTO departures SELECT ?1, "+everybody+", max(?2, ifnull(max(since_ms), 0)) FROM attendance WHERE front = ?1"+keepLaterDeparture,
+		front.ID, time.Now().UnixMilli())
+	if err != nil {
+		return err
+	}
+	return exec(t.s, dropDeparted)
 }
 
 // An Attendee is a member as a meeting sees them.

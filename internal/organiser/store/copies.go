@@ -79,6 +79,9 @@ func (s *Store) ReplaceWith(path string, merge func(tx *Tables, replace func() e
 	defer s.db.Exec("DETACH backup")
 	return s.transact(func(tx *sql.Tx) error {
 		return merge(tablesOf(tx), func() error {
+			if err := (Signins{tx}).join(); err != nil {
+				return err
+			}
 			var script strings.Builder
 			for _, table := range slices.Backward(replacedTables) {
 				fmt.Fprintf(&script, "DELETE FROM main.%s;", table)
@@ -86,10 +89,7 @@ func (s *Store) ReplaceWith(path string, merge func(tx *Tables, replace func() e
 			for _, table := range replacedTables {
 				fmt.Fprintf(&script, "INSERT INTO main.%[1]s SELECT * FROM backup.%[1]s;", table)
 			}
-			for _, table := range joinedTables {
-				fmt.Fprintf(&script, "INSERT OR IGNORE INTO main.%[1]s SELECT * FROM backup.%[1]s;", table)
-			}
-			return exec(tx, script.String()+joinActions+dropStrayAttendance+dropStraySuccessions)
+			return exec(tx, script.String()+joinTables+dropStrayAttendance+dropStraySuccessions)
 		})
 	})
 }

@@ -152,9 +152,6 @@ const earlierLink uint32 = math.MaxUint32
 // It sets the number of members in p, which the caller must store.
 func (t Members) Put(p *Poll, members []Member) (err error) {
 	for _, v := range members {
-		if err := Signins(t).keep(p, v); err != nil {
-			return err
-		}
 		put, err := t.s.Exec("INSERT "+memberValues+` ON CONFLICT (roll, id) DO UPDATE SET generation = ?4, name = ?5, email = ?6, weight = ?7, grouping = ?8,
 			member_no = ?10, language = ?11, postal = ?12, other = ?13, holder = excluded.holder WHERE generation < ?4`, rowOf(p, v)...)
 		if err != nil {

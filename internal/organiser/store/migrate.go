@@ -39,6 +39,28 @@ const migrateFormat2 = "ALTER TABLE files RENAME TO old_files;" + filesSchema + 
 
 const migrateFormat3 = profilesSchema + "PRAGMA user_version = 4"
 
+// dateDepartures is for those who left a meeting under version 4.0, which kept them in the attendance with no time.
+// The log has when each roll's meeting last ended, and when anybody last left it, by when they had all gone.
+// It takes no new format, since that version reads what is left rightly.
+const dateDepartures = `
+	WITH logged AS MATERIALIZED (
+		SELECT roll, max(record ->> 'time_ms') AS left_ms, max(record ->> 'time_ms') FILTER (WHERE record ->> 'what' GLOB 'ended*') AS ended_ms
+		FROM actions WHERE roll IN (SELECT front FROM attendance WHERE since_ms = 0) AND json_valid(record)
+			AND (record ->> 'what' = 'checked a member out' OR record ->> 'what' GLOB 'ended the meeting*') GROUP BY roll)
+	INSERT INTO departures SELECT * FROM (
+		SELECT front, id, left_ms FROM attendance JOIN logged ON roll = front WHERE since_ms = 0
+		UNION ALL SELECT roll, ` + everybody + `, min(ended_ms, ifnull((SELECT min(since_ms) - 1 FROM attendance WHERE front = roll AND since_ms > 0), ended_ms))
+		FROM logged WHERE ended_ms IS NOT NULL) WHERE true` + keepLaterDeparture + `
+	DELETE FROM attendance WHERE since_ms = 0;`
+
+// migrateDepartures writes nothing unless it must, since another process may be using the store.
+func migrateDepartures(tx *sql.Tx) error {
+	if isNeeded, err := one[bool](tx, "SELECT EXISTS (SELECT 1 FROM attendance WHERE since_ms = 0)"); !isNeeded {
+		return err
+	}
+	return exec(tx, dateDepartures)
+}
+
 const setFormat1Aside = `
 	DROP INDEX messages_by_voter; DROP INDEX messages_by_state;
 	ALTER TABLE settings RENAME TO old_settings; ALTER TABLE polls RENAME TO old_polls; ALTER TABLE files RENAME TO old_files;

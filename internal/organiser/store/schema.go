@@ -77,8 +77,12 @@ const signinsSchema = `
 // replacedTables are those that a backup restores. Each comes before those that refer to it.
 var replacedTables = []string{"settings", "rolls", "members", "register_files", "polls", "files", "results", "turnout", "messages"}
 
-// joinedTables keep their own rows too, in a restore.
-var joinedTables = []string{"signins", "history", "successions", "attendance"}
+// joinTables is for those that keep their own rows too, in a restore, as the sign-ins do. The store may be older than the backup or newer,
+// so neither has the last word. Of two accounts of one period, the longer is by a copy that had missed a change.
+const joinTables = `
+	INSERT INTO main.history SELECT * FROM backup.history WHERE true
+		ON CONFLICT DO UPDATE SET (since, weight, grouping) = (excluded.since, excluded.weight, excluded.grouping) WHERE excluded.since > since;
+	INSERT OR IGNORE INTO main.successions SELECT * FROM backup.successions;` + joinAttendance + joinActions
 
 // sealedColumns is by table.
 var sealedColumns = map[string]string{"settings": "value", "rolls": "registrar", "results": "content"}

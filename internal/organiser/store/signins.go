@@ -63,16 +63,26 @@ func (t Signins) LastSerial(p *Poll, a Account) (*uint32, error) {
 
 // Bind gives an account a member's present link.
 func (t Signins) Bind(p *Poll, a Account, v Member) error {
-	// The account that had this number before keeps its row, under a scope of its own, since it may have voted.
-	if err := exec(t.s, "UPDATE signins SET scope = account WHERE roll_number = ? AND serial = ? AND scope = ?", p.Job.RollID(), v.Serial, a.Scope); err != nil {
-		return err
-	}
-	return exec(t.s, "REPLACE INTO signins VALUES (?, ?, ?, ?, ?)", p.Job.RollID(), v.Serial, a.Scope, v.Generation, a.ID)
+	return t.bind(signin{Account: a, roll: p.Job.RollID(), serial: v.Serial, generation: v.Generation})
 }
 
-// keep comes before a standing roll's member is given a new link. If that is only for a new weight or group, their account keeps it.
-func (t Signins) keep(p *Poll, v Member) error {
-	return exec(t.s, `UPDATE signins SET generation = ?1 WHERE roll_number = ?2 AND serial = ?3 AND generation < ?1 AND generation = (
-			SELECT generation FROM members WHERE roll = ?4 AND serial = ?3 AND (name, email) = (?5, ?6) AND ?7 > 0 AND (weight, grouping) != (?7, ?8))`,
-		v.Generation, p.Standing.Number, v.Serial, p.rollID, v.Name, v.Email, int64(v.Weight), v.Group)
+func (t Signins) bind(s signin) error {
+	// The account that had this number before keeps its row, under a scope of its own, since it may have voted.
+	if err := exec(t.s, "UPDATE signins SET scope = account WHERE roll_number = ? AND serial = ? AND scope = ?", s.roll, s.serial, s.Scope); err != nil {
+		return err
+	}
+	return exec(t.s, "REPLACE INTO signins VALUES (?, ?, ?, ?, ?)", s.roll, s.serial, s.Scope, s.generation, s.ID)
+}
+
+// Keep comes before one change gives a standing roll's members new links. If that is only for a new weight or group, their accounts keep them.
+func (t Signins) Keep(p *Poll, members []Member) error {
+	for _, v := range members {
+		err := exec(t.s, `UPDATE signins SET generation = ?1 WHERE roll_number = ?2 AND serial = ?3 AND generation < ?1 AND generation = (
+				SELECT generation FROM members WHERE roll = ?4 AND serial = ?3 AND (name, email) = (?5, ?6) AND ?7 > 0 AND (weight, grouping) != (?7, ?8))`,
+			v.Generation, p.Standing.Number, v.Serial, p.rollID, v.Name, v.Email, int64(v.Weight), v.Group)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -145,6 +145,9 @@ func (s *Store) upgrade(tx *sql.Tx) error {
 	if err == nil {
 		_, err = tx.Exec(sendingsSchema + historySchema + successionsSchema + actionsSchema + staffSchema + attendanceSchema + signinsSchema)
 	}
+	if err == nil {
+		err = migrateDepartures(tx)
+	}
 	if err != nil || s.key == nil {
 		return err
 	}
