@@ -42,7 +42,12 @@ type Contest struct {
 	// ByGroup gives results by the roll's groups too. It is off because few ballots have room for 60 of those; set it for a
 	// contest of several groups. Not measured (journal/election-of-contests.md).
 	ByGroup bool
+	// Unweighted counts each member once. It is off because a roll's weights are meant to count; set it for one member, one vote.
+	Unweighted bool
 }
+
+// leavesWeightsOut is true of a transferable vote too, which can count no weights.
+func (c Contest) leavesWeightsOut() bool { return c.Unweighted || c.isRanked() }
 
 // A PartialError says that a call failed for some of an election's contests, and was done for the others.
 // Its Errors has one for each contest that the call was about, which is nil if it was done.
@@ -84,12 +89,17 @@ func (r *StandingRoll) requestOf(roll *organising.VoterRoll, c Contest, members 
 		return request, err
 	}
 	electorate := &api.Electorate{Limits: limits}
-	if c.Voters = admittedBy(roll, &api.JobSpec{Electorate: electorate}, members); !c.ByGroup {
-		for i := range c.Voters {
+	c.Voters = admittedBy(roll, &api.JobSpec{Electorate: electorate}, members)
+	for i := range c.Voters {
+		if !c.ByGroup {
 			c.Voters[i].Group = ""
 		}
+		if c.Unweighted {
+			c.Voters[i].Weight = 1
+		}
 	}
-	spec, err := r.specFor(roll, c.Poll)
+	// Its own voters may all weigh 1 by chance, and one who joins them may not.
+	spec, err := r.specFor(roll, c.Poll, c.leavesWeightsOut() || !hasWeights(members))
 	if err != nil {
 		return request, err
 	}
@@ -145,6 +155,7 @@ func (r *StandingRoll) CreateElection(ctx context.Context, e Election, file stri
 		}
 		if launched, err = launch.Request(ctx, d); launched != nil && !launch.Journal.IsEmpty() {
 			r.noteLaunch(roll, e.Voters, d)
+			r.book.weighing.noteContests(e, launched.Polls())
 		}
 		return err
 	})

@@ -173,6 +173,10 @@ func (p Poll) specWith(key ed25519.PrivateKey, spare uint32) *api.JobSpec {
 	return spec
 }
 
+func (p Poll) isRanked() bool {
+	return slices.ContainsFunc(p.Questions, func(q Question) bool { return q.Kind == STV })
+}
+
 func msOf(t time.Time) int64 {
 	if t.IsZero() {
 		return 0
@@ -198,8 +202,7 @@ func (n *Network) check(poll Poll, spec *api.JobSpec) error {
 	if _, err := organising.Describe(spec, poll.details(spec, nil)); err != nil {
 		return err
 	}
-	ranked := slices.ContainsFunc(poll.Questions, func(q Question) bool { return q.Kind == STV })
-	if ranked && slices.ContainsFunc(poll.Voters, func(v Voter) bool { return v.weight(spec) != 1 }) {
+	if poll.isRanked() && slices.ContainsFunc(poll.Voters, func(v Voter) bool { return v.weight(spec) != 1 }) {
 		return api.Refuse(api.Reason_REASON_INVALID_JOB, "a poll with a transferable vote counts every ballot once, and these voters have weights")
 	}
 	if err := checkVoters(poll.Voters, spec, poll.VotesMayShow); err != nil {

@@ -21,6 +21,8 @@ type rollBook struct {
 	admitted atomic.Pointer[admitted]
 	// seating is likewise, for an election's list.
 	seating atomic.Pointer[seating]
+	// weighing needs a turn, once the roll has been opened.
+	weighing weighing
 
 	mu   sync.Mutex
 	roll *organising.VoterRoll

@@ -55,7 +55,11 @@ func (n *Network) CreateRoll(ctx context.Context, key ed25519.PrivateKey, member
 	if err != nil {
 		return 0, err
 	}
-	return n.Settle(ctx, write)
+	number, err := n.Settle(ctx, write)
+	if err == nil {
+		n.rolls.of(number, roll.Registrar).weighing.isWeightless.Store(!hasWeights(members.Voters))
+	}
+	return number, err
 }
 
 // StandingRoll reads a roll that this package or the JavaScript module made with this key.
@@ -173,12 +177,7 @@ func (r *StandingRoll) Enlarge(ctx context.Context, members Members) error {
 // checkRoom refuses a list that one of the roll's open polls would not count in full.
 func (r *StandingRoll) checkRoom(ctx context.Context, roll *organising.VoterRoll, list []Voter) error {
 	list = r.book.admitted.Load().atLeast(list)
-	var withFirstLinks []Voter
-	for place, voter := range list[:roll.Size] {
-		if roll.Generations[r.PublicNumber(uint32(place))] == 0 {
-			withFirstLinks = append(withFirstLinks, voter)
-		}
-	}
+	hadWeights := r.hadWeights(roll, list)
 	open, err := r.openPolls(ctx)
 	if err != nil {
 		return err
@@ -188,8 +187,7 @@ func (r *StandingRoll) checkRoom(ctx context.Context, roll *organising.VoterRoll
 		spec := job.Spec()
 		fits = fits.with(list, spec)
 		electors := admittedBy(roll, spec, r.present(roll, spec.RollRevision, list))
-		// If members who have their first links have weights, the poll was meant to leave weights out.
-		if spec.Unweighted && hasWeights(electors) && !hasWeights(withFirstLinks) {
+		if spec.Unweighted && hasWeights(electors) && !hadWeights && !r.book.weighing.leftOutOf[job.Id] {
 			return api.Refuse(api.Reason_REASON_INVALID_JOB, "poll %d is open, and would count each member as 1 whatever their weight; wait for its close", job.Id)
 		}
 		if !crowdsOf(electors, spec).Size().Fits(spec) {
@@ -197,6 +195,7 @@ func (r *StandingRoll) checkRoom(ctx context.Context, roll *organising.VoterRoll
 		}
 	}
 	r.book.admitted.Store(fits)
+	r.book.weighing.isWeightless.Store(!hasWeights(list))
 	return nil
 }
 
@@ -211,10 +210,6 @@ func (r *StandingRoll) openPolls(ctx context.Context) (open []*api.Job, err erro
 		}
 	}
 	return open, nil
-}
-
-func hasWeights(voters []Voter) bool {
-	return slices.ContainsFunc(voters, func(v Voter) bool { return v.Weight > 1 })
 }
 
 // Replace withdraws a lost link, and [StandingRoll.Link] then gives a new one. A ballot that was counted stays counted.
@@ -311,6 +306,7 @@ func (r *StandingRoll) Create(ctx context.Context, poll Poll) (number uint64, er
 		number, err = r.network.organiser.RequestDescribedOnRoll(ctx, r.payer, r.registrar, roll, spec, poll.details(spec, nil))
 		if _, isUnsettled := errors.AsType[*UnsettledError](err); err == nil || isUnsettled {
 			r.book.admitted.Store(r.book.admitted.Load().with(poll.Voters, spec))
+			r.book.weighing.notePoll(poll.Voters)
 		}
 		return err
 	})
@@ -321,7 +317,7 @@ func (r *StandingRoll) specOf(roll *organising.VoterRoll, poll Poll) (_ *api.Job
 	if poll.Voters, err = r.presentNow(roll, poll.Voters); err != nil {
 		return nil, err
 	}
-	return r.specFor(roll, poll)
+	return r.specFor(roll, poll, !hasWeights(poll.Voters))
 }
 
 func (r *StandingRoll) presentNow(roll *organising.VoterRoll, list []Voter) ([]Voter, error) {
@@ -332,7 +328,7 @@ func (r *StandingRoll) presentNow(roll *organising.VoterRoll, list []Voter) ([]V
 }
 
 // specFor is given a poll whose Voters are just those who may vote in it.
-func (r *StandingRoll) specFor(roll *organising.VoterRoll, poll Poll) (*api.JobSpec, error) {
+func (r *StandingRoll) specFor(roll *organising.VoterRoll, poll Poll, unweighted bool) (*api.JobSpec, error) {
 	if poll.Breakdowns = nil; poll.WeightDecimals > 0 {
 		return nil, errors.New("weights on a standing roll have no decimals")
 	}
@@ -341,7 +337,7 @@ func (r *StandingRoll) specFor(roll *organising.VoterRoll, poll Poll) (*api.JobS
 	if len(roll.Breakdowns) > 0 && slices.ContainsFunc(poll.Voters, func(v Voter) bool { return v.Group != "" }) {
 		groupedAs(roll, spec).GroupMinimum, spec.CellMinimum = poll.GroupMinimum, poll.CellMinimum
 	}
-	spec.Unweighted = !hasWeights(poll.Voters)
+	spec.Unweighted = unweighted
 	return spec, r.network.check(poll, spec)
 }
 

@@ -677,6 +677,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A chair lost a motion, locked one unawares, or could not end one](chair-is-stuck.md)
 - [A paragraph was left out of invitations, and screens said what was not so](screens-say-what-is-not-so.md)
 - [A restore dropped check-ins, and a motion was wrongly carried](restore-drops-check-ins.md)
+- [The libraries guessed whether a contest counts weights](libraries-guessed-unweighted.md)
 
 ## Reviews of the fixes
 

@@ -25,7 +25,7 @@ import { blankLock, lockKeyOf } from "./organising/lock.js";
 import { lockNetworkOf, ownReleaseFrom, release } from "./organising/release.js";
 import { minBallotsOf, showsWeights, spareOf } from "./organising/room.js";
 import { StandingRoll } from "./organising/standing.js";
-import { cellOf, checkCrowds } from "./organising/voters.js";
+import { cellOf, checkCrowds, hasWeights } from "./organising/voters.js";
 import { Writer } from "./organising/writer.js";
 import { checked, Refusal } from "./refusal.js";
 import { readResult } from "./result.js";
@@ -256,8 +256,10 @@ class Organiser {
     if (votesMayShow !== true) checkCrowds(voters);
     const [nonce, { breakdowns }] = [newNonce(this.#secret), asVersion3(grouping)];
     for (const { group } of voters) cellOf(breakdowns.map(({ groups }) => groups), group); // since a roll's groups are fixed for good
-    const makeRoll = { registrar: toHex(getPublicKey(deriveRegistrar(this.#secret, nonce))), size: voters.length, breakdowns };
-    return this.#writer.make({ makeRoll }, options, undefined, nonce);
+    const registrar = deriveRegistrar(this.#secret, nonce);
+    const id = await this.#writer.make({ makeRoll: { registrar: toHex(getPublicKey(registrar)), size: voters.length, breakdowns } }, options, undefined, nonce);
+    this.#bookOf(id, registrar).isWeightless = !hasWeights(voters);
+    return id;
   }
 
   async roll(id, options) {

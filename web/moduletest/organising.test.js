@@ -28,7 +28,7 @@ test("the weights that a plan lists are issued, whatever its maxWeight", () => {
 test("no new weight is admitted that an open poll would not count in full", async () => {
   const replaced = new Map();
   const known = { id: 1, size: 15, firstSize: 15, generations: replaced, raisedAt: replaced, breakdowns: [] };
-  const rollWith = (spec) => new StandingRoll({ registrar: secret, book: { known, change: async (plan) => (await plan(known), known) }, openPolls: async () => [{ id: 2, spec }] });
+  const rollWith = (spec) => new StandingRoll({ registrar: secret, book: { known, leftOutOf: new Set(), change: async (plan) => (await plan(known), known) }, openPolls: async () => [{ id: 2, spec }] });
   for (let place = 0; place < 5; place++) replaced.set(rollWith().numberOf(place), 1);
   const enlarge = (spec) => rollWith({ maxVoters: 35, ...spec }).enlarge({ voters: listOf(15, 200), votesMayShow: true });
   await assert.rejects(enlarge({ maxWeight: 35, unweighted: true }), /as 1/);
@@ -52,7 +52,7 @@ test("no link is heavier than an open poll was told of", async () => {
   const known = { id: 1, size: 15, firstSize: 15, generations: new Map(), breakdowns: [] };
   const closesMs = Date.now() + 3_600_000;
   const open = [{ id: 2, spec: { maxVoters: 35, maxWeight: 700, closesMs } }];
-  const book = { known, change: async (plan) => (await plan(known), known), following: (write) => write(known), isInDoubt: () => false };
+  const book = { known, leftOutOf: new Set(), change: async (plan) => (await plan(known), known), following: (write) => write(known), isInDoubt: () => false };
   const roll = new StandingRoll({ registrar: secret, networkId: toHex(secret), sites: () => ["https://a.example"], book, openPolls: async () => open, sign: async () => "" });
   const voters = listOf(15, 100);
   await roll.signPoll({ voters, closesMs });

@@ -6,7 +6,7 @@ import { encode } from "../log/encode.js";
 import { meetsLimits } from "../records.js";
 import { Refusal } from "../refusal.js";
 import { createInLine } from "./line.js";
-import { cellOf } from "./voters.js";
+import { cellOf, hasWeights } from "./voters.js";
 
 /** @import { Retrying } from "../quorumglass.js" */
 /** @import { ElectionPlan, Launching, Status, Terms } from "../organiser.js" */
@@ -56,13 +56,15 @@ export function contestPlans({ title, description = "", contests, ...shared }, m
   const listed = contests.map((contest) => ({ title: contest.title, limits: limitsOf(breakdowns, contest.for ?? {}) }));
   const election = { nonce, title, description, contests: listed };
   const cells = members.map((member) => cellIn(breakdowns, member));
-  const plans = contests.map(({ byGroup, unweighted, ...own }, place) => {
+  // A contest's own voters may all weigh 1 by chance, and one who joins them may not.
+  const rollHasWeights = hasWeights(members);
+  const plans = contests.map(({ byGroup, ...own }, place) => {
     const { limits } = listed[place];
     const voters = members.filter((_, i) => meetsLimits(limits, breakdowns, cells[i]))
-      .map(({ weight, group }) => ({ weight: unweighted ? 1 : weight, group: byGroup ? group : undefined }));
+      .map(({ weight, group }) => ({ weight, group: byGroup ? group : undefined }));
     if (voters.length === 0) throw new RangeError(`"${own.title}": nobody on the roll may vote in it`);
     delete own.for;
-    return { ...shared, ...own, voters, partOf: { election, contest: place }, ...(limits.length > 0 && { electorate: { limits, size: voters.length } }) };
+    return { ...shared, ...own, voters, rollHasWeights, partOf: { election, contest: place }, ...(limits.length > 0 && { electorate: { limits, size: voters.length } }) };
   });
   return { digest: toHex(sha256(encode("Details", { election }))), plans };
 }

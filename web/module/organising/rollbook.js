@@ -17,6 +17,10 @@ export class RollBook {
   admitted;
   /** By place, the cells that this program has given an election which may be open until some time. @type {{cells: number[], untilMs: number} | undefined} */
   seating;
+  /** Says that the roll was made or last enlarged with no weights, and no poll has had any since. */
+  isWeightless = false;
+  /** The polls that were asked to leave weights out. A request reads the same if its roll had none. @type {Set<number>} */
+  leftOutOf = new Set();
   #writer;
   #id;
   #registrar;

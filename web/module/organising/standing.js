@@ -16,7 +16,7 @@ import { placesOf } from "./members.js";
 import { endedOf, signPaper } from "./paper.js";
 import { withdrawn } from "./rollbook.js";
 import { fits, minBallotsOf, standingSpareOf } from "./room.js";
-import { checkCrowds, linksOf, sizeOf } from "./voters.js";
+import { checkCrowds, hasWeights, linksOf, sizeOf } from "./voters.js";
 
 /** @import { Retrying } from "../quorumglass.js" */
 /** @import { ElectionPlan, ElectionQuote, Giver, Launching, Members, Organiser, Paper, RollPlan, Terms } from "../organiser.js" */
@@ -107,6 +107,7 @@ export class StandingRoll {
       for (const poll of open) this.#checkRoom(roll, list, poll);
       const closes = open.filter(({ spec }) => !spec.unweighted).map(({ spec }) => Number(spec.latestCloseMs ?? spec.closesMs));
       book.admitted = new Admitted().with(list, Math.max(0, ...closes));
+      book.isWeightless = !hasWeights(list);
       return voters.length > roll.size && { size: voters.length };
     }, options);
   }
@@ -115,8 +116,9 @@ export class StandingRoll {
   #checkRoom(roll, list, { id, spec }) {
     const electorsAmong = (/** @type {Terms[]} */ some) => admittedBy(this.#present(roll, some, Number(spec.rollRevision ?? 0)), roll.breakdowns, spec.electorate?.limits);
     const withFirstLinks = list.slice(0, roll.size).filter((_, place) => !roll.generations.get(this.numberOf(place)));
-    // If those have weights, the poll was meant to leave weights out.
-    if (spec.unweighted && hasWeights(electorsAmong(list)) && !hasWeights(withFirstLinks)) {
+    const { isWeightless, leftOutOf } = this.#desk.book;
+    const wasMeantTo = leftOutOf.has(id) || (!isWeightless && hasWeights(withFirstLinks));
+    if (spec.unweighted && hasWeights(electorsAmong(list)) && !wasMeantTo) {
       throw new RangeError(`poll ${id} is open, and would count each member as 1 whatever their weight; wait for its close, and give a later poll a maxWeight`);
     }
     if (!fits(sizeOf(electorsAmong(list)), spec)) throw new RangeError(`poll ${id} is open, and has no room for so many more voters or so much more weight; wait for its close`);
@@ -190,6 +192,7 @@ export class StandingRoll {
     const whole = this.#planOn(roll, plan);
     await this.#forgetClosed(options);
     const request = await sign(whole, options);
+    book.isWeightless &&= !hasWeights(plan.voters);
     if (!whole.unweighted) book.admitted = (book.admitted ?? new Admitted()).with(plan.voters, Number(plan.latestCloseMs ?? defaultLatestClose(plan)));
     return request;
   }
@@ -265,6 +268,7 @@ export class StandingRoll {
         submit: (request) => submit(request, options),
         opening: (id) => openingOf(writer, id, options),
       }, save);
+      for (const [place, id] of polls.entries()) if (leavesWeightsOut(plans[place])) book.leftOutOf.add(id);
       return { polls };
     }, options);
   }
@@ -317,6 +321,7 @@ export class StandingRoll {
   #noteLaunch(roll, list, plans) {
     const { book } = this.#desk;
     const untilMs = Math.max(...plans.map((plan) => Number(plan.latestCloseMs ?? defaultLatestClose(/** @type {any} */ (plan)))));
+    book.isWeightless &&= !hasWeights(list);
     const last = Date.now() < Number(book.seating?.untilMs) ? book.seating : undefined;
     book.seating = { cells: list.map((voter, place) => last?.cells[place] ?? cellIn(roll.breakdowns, voter)), untilMs: Math.max(untilMs, last?.untilMs ?? 0) };
     if (plans.some((plan) => !planFor(roll, plan).unweighted)) book.admitted = (book.admitted ?? new Admitted()).with(list, untilMs);
@@ -360,9 +365,14 @@ export class StandingRoll {
   }
 }
 
+/** That is so of a transferable vote too, which can count no weights. @param {Record<string, any>} plan */
+const leavesWeightsOut = ({ unweighted, questions = [] }) => unweighted === true || questions.some((/** @type {{kind?: string}} */ { kind }) => kind === "stv");
+
 /** The plan's voters are those who may vote in it. @type {(roll: Roll, plan: Record<string, any>) => Record<string, unknown>} */
-function planFor(roll, plan) {
+function planFor(roll, { rollHasWeights, ...plan }) {
   if ("weightDecimals" in plan) throw new RangeError("weights on a standing roll have no decimals");
+  // An election's cap on weight is for its other contests.
+  if (plan.unweighted === true) Object.assign(plan, { maxWeight: undefined, voters: plan.voters.map((/** @type {Terms} */ voter) => ({ ...voter, weight: 1 })) });
   /** @type {Terms[]} */
   const voters = plan.voters;
   const spare = standingSpareOf(voters.length, roll.size);
@@ -373,7 +383,7 @@ function planFor(roll, plan) {
   }
   return {
     ...plan, rollSize: voters.length, roll: roll.id, rollRevision: roll.revision, registrar: roll.registrar, breakdowns: roll.breakdowns,
-    spare, unweighted: !hasWeights(voters) && (plan.maxWeight ?? maxVoters) === maxVoters,
+    spare, unweighted: leavesWeightsOut(plan) || (!(rollHasWeights ?? hasWeights(voters)) && (plan.maxWeight ?? maxVoters) === maxVoters),
     ...(!isGrouped && { usedBreakdowns: [], groupMinimum: 0 }),
   };
 }
@@ -383,6 +393,3 @@ function generationOf({ generations }, serial) {
   if (generations.get(serial) === withdrawn) throw new RangeError("this member has been revoked for good");
   return generations.get(serial) ?? 0;
 }
-
-/** @param {Terms[]} voters */
-const hasWeights = (voters) => voters.some(({ weight = 1 }) => weight !== 1);

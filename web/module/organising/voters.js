@@ -38,6 +38,9 @@ export function crowdsOf(voters) {
 /** @type {(voters: Terms[], decimals?: number) => import("./room.js").Size} */
 export const sizeOf = (voters, decimals = 0) => ({ voters: voters.length, weight: voters.reduce((sum, { weight = 1 }) => sum + unitsOf(weight, decimals), 0) });
 
+/** @param {Terms[]} voters */
+export const hasWeights = (voters) => voters.some(({ weight = 1 }) => weight !== 1);
+
 const unequal = "weights are public, and these are unequal, so the totals may show how anybody voted; make them equal, or set votesMayShow";
 
 /** Does for an added voter what a request did for the first. @type {(voter: Terms, listed?: {crowds: ReturnType<typeof crowdsOf>, votesMayShow?: boolean}) => void} */
