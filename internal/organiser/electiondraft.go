@@ -35,6 +35,7 @@ func (d *Desk) NewElection(written plan.Poll) (string, error) {
 	p, front := newElection(written), newRoll(newID(), plan.Poll{})
 	front.ForElection = p.ID
 	d.newDrafts.Store(p.ID, nil)
+	d.newDrafts.Store(front.ID, nil)
 	return p.ID, d.db.Transact(func(tx *store.Tables) error {
 		if err := tx.Polls.Put(front); err != nil {
 			return err

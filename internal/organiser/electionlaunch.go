@@ -21,26 +21,17 @@ import (
 // beginElection is [Desk.Launch] for one. It makes the roll if need be, and writes down that the contests are to be paid for.
 // [Desk.carryOnLaunch] does that, which takes a while, and which [Desk.Run] begins again after a crash.
 func (d *Desk) beginElection(ctx context.Context, c *client.Client, key ed25519.PrivateKey, p *Poll, most uint64) error {
-	review, err := d.reviewElection(ctx, c, key, p)
-	if err != nil {
-		return err
-	}
-	if review.LeastPrice > most {
-		return problemf("The price has risen to %d coins. Nothing was paid. Reload this page to launch at that price.", review.LeastPrice)
-	}
-	balance, err := c.Balance(ctx, keyfile.Public(key))
-	if err != nil {
-		return err
-	}
-	if balance < review.LeastPrice {
-		return problemf("This election costs %d coins, and your account holds %d. Settings shows how to fund it. Your draft is saved.", review.LeastPrice, balance)
-	}
 	front, err := d.frontOf(p)
-	if err == nil && front.Stage() == Draft {
+	if err != nil {
+		return err
+	}
+	if refusal := d.checkElectionPrice(ctx, c, key, p, most); refusal != nil && !d.wasLaunched(ctx, c, key, p, front) {
+		return refusal
+	}
+	if front.Stage() == Draft {
 		if err = d.launchRoll(ctx, c, key, front); err == nil {
 			err = d.Refresh(ctx, front.ID)
 		}
-		d.newDrafts.Store(p.ID, nil) // no other copy has this roll, so none can have launched on it
 	}
 	if err != nil {
 		return err
@@ -49,6 +40,52 @@ func (d *Desk) beginElection(ctx context.Context, c *client.Client, key ed25519.
 		now.Plan, now.Notice, now.Election.Launching = p.Plan, "", true
 		return nil
 	})
+}
+
+func (d *Desk) checkElectionPrice(ctx context.Context, c *client.Client, key ed25519.PrivateKey, p *Poll, most uint64) error {
+	review, err := d.reviewElection(ctx, c, key, p)
+	if err != nil {
+		return err
+	}
+	if review.LeastPrice > most {
+		return problemf("The price has risen to %d coins. Nothing was paid. Reload this page to launch at that price.", review.LeastPrice)
+	}
+	balance, err := c.Balance(ctx, keyfile.Public(key))
+	if err == nil && balance < review.LeastPrice {
+		return problemf("This election costs %d coins, and your account holds %d. Settings shows how to fund it. Your draft is saved.", review.LeastPrice, balance)
+	}
+	return err
+}
+
+// wasLaunched reports whether a draft is known to be from a backup, and to have been paid for since. That may be why its account is short.
+func (d *Desk) wasLaunched(ctx context.Context, c *client.Client, key ed25519.PrivateKey, p, front *Poll) bool {
+	if front.Stage() == Draft {
+		proposed, err := d.proposeRoll(ctx, c, key, front)
+		return err == nil && proposed.earlier != 0
+	}
+	found, _ := d.seekElection(ctx, c, key, p, nil)
+	return found != nil
+}
+
+// electionNonce is the same in every copy of this desk, so that one from an old backup can find what a later one paid for.
+func (d *Desk) electionNonce(p *Poll) client.Nonce {
+	return (&proposal{registrar: d.registrar(p), draft: p.ID}).nonce()
+}
+
+// seekElection returns what has been launched of an election, by this copy of the desk or another, or nil.
+func (d *Desk) seekElection(ctx context.Context, c *client.Client, key ed25519.PrivateKey, p *Poll, draft *election.Draft) (*election.Election, error) {
+	if _, isNew := d.newDrafts.Load(p.ID); isNew {
+		return nil, nil
+	}
+	others, err := d.db.Polls.OnRoll(p)
+	if err != nil {
+		return nil, err
+	}
+	var numbers []uint64
+	for _, other := range slices.DeleteFunc(others, func(other *Poll) bool { return other.ID == p.ID || other.PartOf == p.ID }) {
+		numbers = append(numbers, other.Number)
+	}
+	return election.Seek(ctx, c, keyfile.Public(key), p.Standing.Number, d.electionNonce(p), draft, numbers)
 }
 
 // FinishLaunch pays for the contests of a launched election that have no poll, or whose poll got no key.
@@ -122,26 +159,14 @@ func (d *Desk) requestContests(ctx context.Context, id string, journal *election
 	if err != nil {
 		return nil, err
 	}
-	// The nonce is the same in every copy of this desk, so that one from an old backup can find what a later one paid for.
 	launch.Registrar = d.registrar(p)
-	nonce := (&proposal{registrar: launch.Registrar, draft: id}).nonce()
-	journal.UseNonce(nonce)
-	if _, isNew := d.newDrafts.Load(id); !isNew {
-		others, err := d.db.Polls.OnRoll(p)
-		if err != nil {
-			return nil, err
-		}
-		var numbers []uint64
-		for _, other := range slices.DeleteFunc(others, func(other *Poll) bool { return other.ID == id || other.PartOf == id }) {
-			numbers = append(numbers, other.Number)
-		}
-		if launch.Found, err = election.Seek(preparing, c, keyfile.Public(key), p.Standing.Number, nonce, numbers); err != nil {
-			return nil, err
-		}
+	journal.UseNonce(d.electionNonce(p))
+	draft, undrafted := d.draftElection(p, c.Genesis(), key, journal.Now())
+	if launch.Found, err = d.seekElection(preparing, c, key, p, draft); err != nil {
+		return nil, err
 	}
-	draft, err := d.draftElection(p, c.Genesis(), key, journal.Now())
-	if err != nil {
-		return launch.Found, err
+	if undrafted != nil {
+		return launch.Found, undrafted
 	}
 	revision, err := d.MarkLeavers(preparing, p.Standing.Front, draft.Requests[0].Spec.RollRevision)
 	if err != nil {

@@ -187,8 +187,9 @@ func (d *Desk) findLaunch(ctx context.Context, c *client.Client, p *Poll, accoun
 	switch {
 	case p.Standing == nil:
 		return findPoll(ctx, c, account, registrar)
-	case p.IsRoll:
-		return 0, nil
+	case p.IsRoll: // the ledger lists no rolls, so one is found only by a poll on it
+		job, err := organising.New(c).FindRequest(ctx, keyfile.Public(account), keyfile.Public(registrar))
+		return job.Spec().GetRoll(), err
 	}
 	// The polls of a standing roll share its registrar, so only the nonce tells which is this one.
 	known, err := d.db.Polls.OnRoll(p)

@@ -14,7 +14,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/organiser/store"
 	"github.com/quorumglass/quorumglass/internal/protocol/price"
-	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 func newRoll(id string, written plan.Poll) *Poll {
@@ -27,6 +26,7 @@ func newRoll(id string, written plan.Poll) *Poll {
 // NewRoll returns the id of a standing roll's draft. It is named, given its members, reviewed and launched as a poll's is.
 func (d *Desk) NewRoll(written plan.Poll) (string, error) {
 	p := newRoll(newID(), written)
+	d.newDrafts.Store(p.ID, nil)
 	return p.ID, d.db.Transact(func(tx *store.Tables) error { return tx.Polls.Put(p) })
 }
 
@@ -62,21 +62,47 @@ func (d *Desk) reviewRoll(ctx context.Context, c *client.Client, p *Poll) (*Revi
 	return review, nil
 }
 
-// launchRoll gives the roll a new key each time. A draft that is launched again from a backup then makes a second roll, which shares no link with the first.
+// A rollProposal is the same at every attempt, even from an old backup, so that the roll can be known on the network by its key.
+// Other members get another key, since the same voter number would mean somebody else.
+type rollProposal struct {
+	members   *roll.List
+	nonce     client.Nonce
+	registrar ed25519.PrivateKey
+	// earlier is the number of a roll that was made of it, or zero.
+	earlier uint64
+}
+
+func (d *Desk) proposeRoll(ctx context.Context, c *client.Client, payer ed25519.PrivateKey, p *Poll) (r rollProposal, _ error) {
+	in, members, err := firstMembers(d.db.Tables, p)
+	if err != nil {
+		return r, err
+	}
+	r.members, r.nonce = members, (&proposal{registrar: deriveRegistrar(payer, p.ID, in.roll), draft: p.ID}).nonce()
+	r.registrar = organising.DeriveRegistrar(payer, r.nonce[:])
+	r.earlier, err = d.findEarlierLaunch(ctx, c, p, payer, r.registrar)
+	return r, err
+}
+
 func (d *Desk) launchRoll(ctx context.Context, c *client.Client, payer ed25519.PrivateKey, p *Poll) error {
-	_, members, err := firstMembers(d.db.Tables, p)
+	proposed, err := d.proposeRoll(ctx, c, payer, p)
 	if err != nil {
 		return err
 	}
-	nonce := records.NewNonce()
-	registrar := organising.DeriveRegistrar(payer, nonce[:])
-	write, _, err := RollToMake(registrar, members)
+	write, _, err := RollToMake(proposed.registrar, proposed.members)
 	if err != nil {
 		return err
 	}
 	begin := func(tx *store.Tables, now *Poll) error {
-		now.Plan, now.Reading, now.Registrar, now.Notice = p.Plan, p.Reading, registrar.Seed(), ""
-		return enrolFirst(tx, now, registrar, members, write.ListDigest)
+		now.Plan, now.Reading, now.Registrar, now.Notice = p.Plan, p.Reading, proposed.registrar.Seed(), ""
+		if now.Number = proposed.earlier; now.Number != 0 {
+			now.Notice = rollMadeBefore
+		}
+		return enrolFirst(tx, now, proposed.registrar, proposed.members, write.ListDigest)
 	}
-	return d.payForLaunch(ctx, p, begin, func() ([]byte, error) { return organising.New(c).SignRoll(ctx, payer, write, nonce) })
+	if proposed.earlier != 0 {
+		return d.db.ChangeIn(Draft, p.ID, begin)
+	}
+	return d.payForLaunch(ctx, p, begin, func() ([]byte, error) { return organising.New(c).SignRoll(ctx, payer, write, proposed.nonce) })
 }
+
+const rollMadeBefore = "This roll was made already, before a restore or by another copy of this console, and nothing more was paid. Its members have the same links."

@@ -16,7 +16,7 @@ import (
 
 // An ElectionName says which election some output is of.
 type ElectionName struct {
-	// Number is that of its first poll. Any other names it as well.
+	// Number is that of its first poll that is within its retention. Any other such names it as well.
 	Number uint64 `json:"election"`
 	Title  string `json:"title"`
 	Roll   uint64 `json:"roll"`
@@ -25,8 +25,13 @@ type ElectionName struct {
 }
 
 func NameOf(e *election.Election) ElectionName {
-	polls := e.Polls()
-	return ElectionName{cmp.Or(polls...), display.Plain(e.Title), e.Roll, polls}
+	name := ElectionName{Title: display.Plain(e.Title), Roll: e.Roll, Polls: e.Polls()}
+	for _, contest := range e.Contests {
+		if !contest.Outlived {
+			name.Number = cmp.Or(name.Number, contest.Job.GetId())
+		}
+	}
+	return name
 }
 
 // An Election is how far each of its contests has come.

@@ -40,6 +40,8 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 - [The console stayed on the turnout when the result came](result-stayed-behind-its-tab.md)
 - [A leaver's paper was counted as their namesake's](paper-went-to-a-namesake.md)
+- [A cancelled poll's retention broke a live election](cancelled-poll-broke-a-live-election.md)
+- [A restored draft of an election was paid for again](restored-election-was-paid-again.md)
 - [A lost keys folder was written again with no warning](lost-keys-folder-mended-in-silence.md)
 - [A snapshot that nobody declares is not counted as a lost disk](undeclared-snapshot.md)
 - [Voters who came in a handover's pause got no ticket](handover-stops-tickets.md)

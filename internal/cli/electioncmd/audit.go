@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -36,10 +35,14 @@ short, run it again: it saves those that the folder lacks, and replaces none.`,
 		if err := durable.MkdirAll(v.Folder); err != nil {
 			return err
 		}
-		failure := election.EachPoll(ctx, r.Contests, 1, func(ctx context.Context, _ int, job *api.Job) error {
+		failure := election.EachPoll(ctx, r.Contests, 1, func(ctx context.Context, place int, job *api.Job) error {
 			path := filepath.Join(v.Folder, fmt.Sprintf("poll-%d.zip", job.Id))
 			if command.CheckAbsent(path) != nil {
 				v.Kept = append(v.Kept, path)
+				return nil
+			}
+			if r.Contests[place].IsForgotten() {
+				r.Warn("%s", forgotten(r.Contests[place]))
 				return nil
 			}
 			unavailable, err := auditcmd.Export(ctx, r.Session, r.client, job.Id, path)
@@ -54,6 +57,10 @@ short, run it again: it saves those that the folder lacks, and replaces none.`,
 		})
 		return cmp.Or(failure, r.Print(v))
 	})
+}
+
+func forgotten(contest election.Contest) string {
+	return fmt.Sprintf("%q was cancelled, and its retention has ended, so there is no archive of it", display.Plain(contest.Title))
 }
 
 type exportView struct {
@@ -91,7 +98,7 @@ It exits with 0 if all holds, 6 if it finds a fault, and 4 if it lacks something
 	cmd.Flags().StringVar(&paperPath, "paper", "", paperHelp+" (default the one in the folder)")
 	cmd.MarkFlagsMutuallyExclusive("quick", "paper")
 	return command.User(cmd, func(ctx context.Context, s *command.Session, args []string) (err error) {
-		targets, err := targetsIn(ctx, s, args[0])
+		targets, live, err := targetsIn(ctx, s, args[0])
 		if err != nil {
 			return err
 		}
@@ -105,7 +112,7 @@ It exits with 0 if all holds, 6 if it finds a fault, and 4 if it lacks something
 		if err != nil {
 			return err
 		}
-		v, failure := judge(reports, quick, paper.Paper)
+		v, failure := judge(reports, quick, paper.Paper, live)
 		return cmp.Or(s.Print(v), failure)
 	})
 }
@@ -130,17 +137,19 @@ func auditAll(ctx context.Context, s *command.Session, targets []string, quick, 
 	return reports, nil
 }
 
-// targetsIn returns the numbers of an election's polls, or the archives in a folder.
-func targetsIn(ctx context.Context, s *command.Session, named string) (targets []string, _ error) {
+// targetsIn returns the numbers of an election's polls, and the election; or else the archives in a folder.
+func targetsIn(ctx context.Context, s *command.Session, named string) (targets []string, live *election.Election, _ error) {
 	if _, notANumber := command.ParsePoll(named); notANumber == nil {
 		r, err := find(ctx, s, named)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		for _, poll := range slices.DeleteFunc(r.Polls(), func(poll uint64) bool { return poll == 0 }) {
-			targets = append(targets, fmt.Sprint(poll))
+		for _, contest := range r.Contests {
+			if contest.Job != nil && !contest.IsForgotten() {
+				targets = append(targets, fmt.Sprint(contest.Job.Id))
+			}
 		}
-		return targets, nil
+		return targets, r.Election, nil
 	}
 	entries, err := os.ReadDir(named)
 	for _, entry := range entries {
@@ -149,9 +158,9 @@ func targetsIn(ctx context.Context, s *command.Session, named string) (targets [
 		}
 	}
 	if len(targets) == 0 {
-		return nil, command.WithHint(cmp.Or(err, command.Usagef("%s has no archive", named)), `give the number of one of its polls, or a folder from "election export"`)
+		return nil, nil, command.WithHint(cmp.Or(err, command.Usagef("%s has no archive", named)), `give the number of one of its polls, or a folder from "election export"`)
 	}
-	return targets, nil
+	return targets, nil, nil
 }
 
 type auditView struct {
@@ -168,8 +177,9 @@ type auditView struct {
 	election *election.Election
 }
 
-// judge returns an error unless the verdict is OK.
-func judge(reports []*audit.Report, quick bool, paper *api.Paper) (v auditView, _ error) {
+// judge returns an error unless the verdict is OK. Live is the election as the network has it, or nil.
+// Only that can show that a contest with no report was cancelled, since a folder could be given another election's cancelled poll.
+func judge(reports []*audit.Report, quick bool, paper *api.Paper, live *election.Election) (v auditView, _ error) {
 	var faults, lacks []error
 	var e *election.Election
 	for _, report := range reports {
@@ -182,8 +192,9 @@ func judge(reports []*audit.Report, quick bool, paper *api.Paper) (v auditView, 
 	counted := map[uint64][]uint32{}
 	for _, report := range reports {
 		id := report.Job.GetId()
-		counted[id], report.Counted = report.Counted, nil
-		v.Contests, v.Established = append(v.Contests, auditcmd.View(report, quick)), v.Established && report.Established
+		shown := *report
+		counted[id], shown.Counted = report.Counted, nil
+		v.Contests, v.Established = append(v.Contests, auditcmd.View(&shown, quick)), v.Established && report.Established
 		switch err := auditcmd.Failure(report); {
 		case command.Is[command.CheckError](err):
 			faults = append(faults, fmt.Errorf("poll %d: %w", id, err))
@@ -202,13 +213,16 @@ func judge(reports []*audit.Report, quick bool, paper *api.Paper) (v auditView, 
 		}
 	}
 	if e != nil {
-		v.ElectionName, v.election = resultview.NameOf(e), e
-		for _, contest := range e.Contests {
-			if contest.Job == nil {
+		for place, contest := range e.Contests {
+			if contest.Job == nil && live != nil && place < len(live.Contests) && live.Contests[place].IsForgotten() {
+				e.Contests[place] = live.Contests[place]
+				v.Findings = append(v.Findings, forgotten(e.Contests[place]))
+			} else if contest.Job == nil {
 				lacks = append(lacks, api.Refuse(api.Reason_REASON_UNAVAILABLE, "there is no poll here for the contest %q", contest.Title))
 				v.Findings = append(v.Findings, fmt.Sprintf("the contest %q is missing", display.Plain(contest.Title)))
 			}
 		}
+		v.ElectionName, v.election = resultview.NameOf(e), e
 		for _, err := range e.CountedTwice(counted) {
 			find(err)
 		}
@@ -249,7 +263,7 @@ func (v auditView) WriteText(w io.Writer) {
 	case v.Established && v.Paper != "":
 		fmt.Fprintln(w, "The election's online figures are established. It takes paper too, which was not checked: give --paper.")
 	case v.Established:
-		fmt.Fprintf(w, "The election passes. The result of each of its %s is established.\n", display.Count(len(v.Polls), "contest"))
+		fmt.Fprintf(w, "The election passes. The result of each of its %s is established.\n", display.Count(len(v.Contests), "contest"))
 	case v.Verdict == audit.OK:
 		fmt.Fprintln(w, "No fault was found in the election, but not every contest's result is established: see above.")
 	default:

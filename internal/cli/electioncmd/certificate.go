@@ -48,7 +48,7 @@ The roll's digest and the results are read from the network, and must match the 
 		paths, isOnePoll := args, backup.SHA256(args[0]) != ""
 		var err error
 		if !isOnePoll {
-			if paths, err = targetsIn(ctx, s, args[0]); err != nil {
+			if paths, _, err = targetsIn(ctx, s, args[0]); err != nil {
 				return err
 			}
 		}
@@ -69,7 +69,12 @@ The roll's digest and the results are read from the network, and must match the 
 			return command.WithHint(command.Usagef("where paper is taken, a certificate needs the whole election's folder, and its return of paper ballots"),
 				`"election paper" signs that, even if no paper came`)
 		}
-		page, failure := verdictOn(reports, isOnePoll, paper.Paper)
+		page, failure := verdictOn(reports, isOnePoll, paper.Paper, nil)
+		if page.Verdict == audit.Unavailable && !isOnePoll {
+			if r, err := find(ctx, s, fmt.Sprint(reports[0].Job.GetId())); err == nil { // or else the verdict stands
+				page, failure = verdictOn(reports, false, paper.Paper, r.Election)
+			}
+		}
 		if paper.Paper != nil && failure != nil { // so no winner is named by a return that may be false
 			return failure
 		} else if paper.Paper != nil {
@@ -83,16 +88,20 @@ The roll's digest and the results are read from the network, and must match the 
 }
 
 // verdictOn returns a certificate with its title, its verdict, and each contest's title and number.
-func verdictOn(reports []*audit.Report, isOnePoll bool, paper *api.Paper) (page resultview.Certificate, failure error) {
+func verdictOn(reports []*audit.Report, isOnePoll bool, paper *api.Paper, live *election.Election) (page resultview.Certificate, failure error) {
 	if first := reports[0]; isOnePoll {
 		page.Title, page.Verdict, failure = first.Job.Spec().GetTitle(), first.Verdict, auditcmd.Failure(first)
 		page.Contests = []resultview.Certified{{Poll: first.Job.GetId(), Title: page.Title}}
 	} else {
 		var whole auditView
-		whole, failure = judge(reports, false, paper)
+		whole, failure = judge(reports, false, paper, live)
 		page.Title, page.Verdict = whole.Title, whole.Verdict
 		for _, contest := range cmp.Or(whole.election, new(election.Election)).Contests {
-			page.Contests = append(page.Contests, resultview.Certified{Poll: contest.Job.GetId(), Title: contest.Title})
+			line := resultview.Certified{Poll: contest.Job.GetId(), Title: contest.Title, Outcome: []string{"There is no archive of it."}}
+			if contest.IsForgotten() {
+				line.Voters, line.Outcome = contest.Job.Voters(), []string{"No result: it was cancelled."}
+			}
+			page.Contests = append(page.Contests, line)
 		}
 	}
 	isUnproved := func(r *audit.Report) bool { return r.Job.GetStage() == api.Stage_STAGE_COMPLETE && !r.Established }
@@ -117,7 +126,6 @@ func certify(ctx context.Context, s *command.Session, page *resultview.Certifica
 		line := &page.Contests[i]
 		at := slices.IndexFunc(reports, func(r *audit.Report) bool { return r.Job != nil && r.Job.Id == line.Poll })
 		if at < 0 {
-			line.Outcome = []string{"There is no archive of it."}
 			continue
 		}
 		if *line, err = lineOf(ctx, s, c, reports[at], paper); err != nil {

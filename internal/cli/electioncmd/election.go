@@ -48,7 +48,7 @@ func find(ctx context.Context, s *command.Session, number string) (r run, err er
 	case command.Is[election.NoElectionError](err):
 		return r, command.UsageError{Err: err}
 	case api.ReasonOf(err) == api.Reason_REASON_GONE:
-		return r, command.WithHint(err, `after the retention, only archives say which polls were one election; "quorumglass results" still gives each one's`)
+		return r, command.WithHint(err, `after a poll's retention, only archives say which election it was part of; name a contest that ended later, if any did, or give each to "quorumglass results"`)
 	case api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND:
 		return r, command.WithHint(err, "name an election by the number of one of its polls, and not by its roll's")
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -49,6 +50,9 @@ none, it prints the others and says why, and then exits as it would for one of t
 			}
 		}
 		v := resultview.NewElectionResult(r.Election, results, failure)
+		if !slices.ContainsFunc(r.Contests, func(c election.Contest) bool { return results[c.Place] == nil && !c.IsForgotten() }) {
+			failure = nil
+		}
 		switch {
 		case asHTML:
 			return cmp.Or(v.WriteReport(r.Out), failure)

@@ -7,6 +7,7 @@ import { closesMsOf, meetsLimits, nameOf } from "../records.js";
 import { checked, Refusal } from "../refusal.js";
 import { checkEarlyClose, closeNow, extend, noticeMs } from "./closing.js";
 import { inContest } from "./contests.js";
+import { neverOpened, withOutlived } from "./outlived.js";
 import { checkPaper, endedOf, withPaper } from "./paper.js";
 import { listingFrom, statusOf, watch } from "./progress.js";
 
@@ -26,9 +27,6 @@ export async function each(items, work) {
   }));
   return done;
 }
-
-/** Whether nobody can have voted in it, so that another may take its place. @param {Proved} record */
-const neverOpened = ({ keyed, final }) => !keyed && Boolean(final?.failure) && final?.failure !== "Cancelled";
 
 /** @type {(writer: Writer, id: number, atLeast: string, options?: Retrying) => Promise<Proved>} */
 const recordOf = (writer, id, atLeast, options) => writer.read(async (call) => {
@@ -67,15 +65,16 @@ export async function findElection(writer, id, options) {
   const records = message.contests.map(() => /** @type {Proved | undefined} */ (undefined));
   const candidates = await each([...new Set([id, ...listed.flat()])].sort((a, b) => a - b), async (other) => {
     const record = await recordOf(writer, other, "STAGE_FAILED", options);
-    return { record, details: await detailsOf(writer, record, options) };
+    return { record, details: await detailsOf(writer, record, options).catch((error) => (error.reason === "Gone" && record.final ? undefined : Promise.reject(error))) };
   });
-  for (const { record, details: { election, contest = 0 } } of candidates) {
+  for (const { record, details: { election, contest = 0 } = {} } of candidates) {
     if (!election || digestOf(election) !== digestOf(message) || String(record.requested.spec.roll) !== String(roll) || !isContest(record.requested.spec, message, contest)) continue;
     const held = records[contest];
     if (!held || neverOpened(held)) records[contest] = record;
     else if (!neverOpened(record)) throw new Refusal("NotAllowed", `the election has two polls for "${record.requested.spec.title}", ${held.id} and ${record.id}`);
   }
-  return { message, records };
+  const outlived = candidates.filter(({ record, details }) => !details && String(record.requested.spec.roll) === String(roll)).map(({ record }) => record);
+  return { message, records: withOutlived(message, records, outlived) };
 }
 
 /**

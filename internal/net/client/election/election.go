@@ -5,6 +5,7 @@
 //
 //   - launch.go pays for a [Draft], once.
 //   - find.go gathers an election from the number of any of its polls.
+//   - outlived.go places the polls whose details have gone.
 //   - steer.go moves the close of all its contests.
 //   - roll.go has what a change of the roll must do while one is open.
 //   - paper.go adds paper ballots, once all its contests have ended.
@@ -44,6 +45,13 @@ type Contest struct {
 	Details *api.Details
 	// Voters is set only by a launch.
 	Voters organising.Size
+	// Outlived says that its retention has ended before the others'. Its Details then have only the election and its place.
+	Outlived bool
+}
+
+// IsForgotten reports whether it was cancelled, and the network has since let go of all that an archive or an audit would have of it.
+func (c Contest) IsForgotten() bool {
+	return c.Outlived && c.Job.GetFinal().GetFailure() == api.Failure_FAILURE_CANCELLED
 }
 
 // IsMissing reports whether it has no poll, or one that got no key. The next run of its launch would pay for it.

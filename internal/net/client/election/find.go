@@ -21,7 +21,7 @@ func (e NoElectionError) Error() string {
 	return fmt.Sprintf("poll %d is not part of an election", e.Poll)
 }
 
-// Find returns the election that a poll is part of, with the latest record of each contest. It needs their details, and so fails after the retention.
+// Find returns the election that a poll is part of, with the latest record of each contest. It needs that poll's details, and so fails after its retention.
 func Find(ctx context.Context, c *client.Client, poll uint64) (*Election, error) {
 	job, err := c.AnyRecord(ctx, poll)
 	if err != nil {
@@ -57,7 +57,10 @@ func Find(ctx context.Context, c *client.Client, poll uint64) (*Election, error)
 	if err := all.Wait(); err != nil {
 		return nil, err
 	}
-	_, err = e.Gather(ctx, c, jobs)
+	strangers, err := e.Gather(ctx, c, jobs)
+	if err == nil {
+		e.placeOutlived(slices.DeleteFunc(strangers, func(job *api.Job) bool { return !client.Outlived(c.Genesis(), job) }))
+	}
 	return e, err
 }
 
@@ -94,7 +97,7 @@ func overlap(a, b *api.Job) bool {
 	return a.GetRequested().GetTimeMs() <= b.Spec().GetClosesMs() && b.GetRequested().GetTimeMs() <= a.Spec().GetClosesMs()
 }
 
-// Gather fills in the contests that are among some proved polls, and returns those that their details show not to be.
+// Gather fills in the contests that are among some proved polls, and returns those that no details show to be.
 func (e *Election) Gather(ctx context.Context, c *client.Client, jobs []*api.Job) (strangers []*api.Job, _ error) {
 	details := make([]*api.Details, len(jobs))
 	all, fetching := errgroup.WithContext(ctx)
@@ -104,7 +107,9 @@ func (e *Election) Gather(ctx context.Context, c *client.Client, jobs []*api.Job
 			details[i] = e.Contests[place].Details
 		} else if place >= 0 {
 			all.Go(func() (err error) {
-				details[i], err = c.Details(fetching, job)
+				if details[i], err = c.Details(fetching, job); hasOutlived(c, job, err) {
+					return nil
+				}
 				return err
 			})
 		}

@@ -1,0 +1,24 @@
+package browsertest
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+)
+
+func TestTheModuleFindsAnElectionBesideOutlivedPolls(t *testing.T) {
+	inBrowser(t)
+	n := startNetworkOf(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3), Retention: 2 * time.Second})
+	n.organise(t, n.gateway, false, fmt.Sprintf(moduleVoters, n.Genesis.ID())+`
+		const voters = [{}, {}, {}];
+		const roll = await organiser.roll(await organiser.createRoll({ voters }));
+		const contests = ["President", "Treasurer"].map((title) => ({ title, questions: [{ options: ["Ada", "Bram"] }] }));
+		const launch = async () => (await roll.createElection({ ...shared, title: "Elections", voters, contests }, { save() {} })).polls;
+		await (await organiser.election((await launch())[0])).cancel();
+		const polls = await launch();
+		await organiser.cancel(polls[1]);
+		while (await organiser.election(polls[1]).then(() => true, ({ reason }) => reason !== "Gone")) await new Promise((resolve) => setTimeout(resolve, 200));
+		assert.deepEqual((await organiser.election(polls[0])).polls, polls);`)
+}

@@ -1,0 +1,28 @@
+// Places the polls of an election whose details have gone, as those of one that was cancelled do while the rest are still open.
+
+import { isContest } from "../election/election.js";
+
+/** @import { Message } from "../election/election.js" */
+/** @import { Proved } from "./election.js" */
+
+/** Whether nobody can have voted in it, so that another may take its place. @param {Proved} record */
+export const neverOpened = ({ keyed, final }) => !keyed && Boolean(final?.failure) && final?.failure !== "Cancelled";
+
+/**
+ * Gives a poll to each contest that has none, from among the outlived ones, which are by rising number.
+ * A launch goes in the ballot's order. So if the election's earliest known poll is 12, for its second contest, the first
+ * contest's is the last like it before 12, and the third's is the first like it after 12. Other elections' lie further out.
+ * @type {(message: Message, records: (Proved | undefined)[], outlived: Proved[]) => (Proved | undefined)[]}
+ */
+export function withOutlived(message, records, outlived) {
+  const ids = records.map((record) => Number(record?.id ?? Infinity));
+  const earliest = Math.min(...ids);
+  return records.map((record, place) => {
+    if (record) return record;
+    const like = outlived.filter(({ requested }) => isContest(requested.spec, message, place));
+    const before = like.filter(({ id }) => Number(id) < earliest).length;
+    let at = place < ids.indexOf(earliest) ? before - 1 : before;
+    while (at >= 0 && at + 1 < like.length && neverOpened(like[at])) at++;
+    return like[at];
+  });
+}

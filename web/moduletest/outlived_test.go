@@ -1,0 +1,5 @@
+package moduletest
+
+import "testing"
+
+func TestOutlivedPollsArePlacedAsInGo(t *testing.T) { runTests(t, "outlived.test.js") }
