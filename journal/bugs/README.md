@@ -680,6 +680,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A paragraph was left out of invitations, and screens said what was not so](screens-say-what-is-not-so.md)
 - [A restore dropped check-ins, and a motion was wrongly carried](restore-drops-check-ins.md)
 - [The libraries guessed whether a contest counts weights](libraries-guessed-unweighted.md)
+- [A double click checked a member in and out again](double-click-checks-in-and-out.md)
 
 ## Reviews of the fixes
 

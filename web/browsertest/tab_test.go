@@ -203,6 +203,7 @@ func (page *tab) await(selector, text string) {
 const withinReach = `(document.querySelector("dialog[open]") ?? document).querySelector(%q)`
 
 // middleOf scrolls to an element, clear of the dock, and gives its middle; or nothing, if it is not shown.
+// Nor does it aim where the console would take the click for the second half of a double one.
 // A redraw may move the element before the mouse gets there. A click that misses for that reason is passed on to it.
 const middleOf = `{
 	const find = () => ` + withinReach + `;
@@ -221,7 +222,8 @@ const middleOf = `{
 			find().click();
 		}
 	}, {capture: true, once: true});
-	aim;
+	const last = document.getElementById("person") && window.clicked;
+	last?.target.closest("button") && performance.now() - last.timeStamp < 500 && offAim([last.x, last.y]) < 42 ? [] : aim;
 }`
 
 // click finds each element and its place in one script. A page may redraw at any time, so

@@ -20,7 +20,7 @@ const doubleTap = 500 * time.Millisecond
 // It does nothing while a page is loading, which forgets the last click anyway.
 func (page *tab) lookAgain() {
 	run(page, chromedp.Evaluate[bool](fmt.Sprintf(`(async () => {
-		addEventListener("click", window.noteClick ??= ({target, timeStamp}) => { window.clicked = {target, timeStamp} }, true);
+		addEventListener("click", window.noteClick ??= ({target, timeStamp, x, y}) => { window.clicked = {target, timeStamp, x, y} }, true);
 		const isAtRisk = () => !clicked.target.isConnected || clicked.target.closest("[aria-busy], a");
 		while (window.clicked && isAtRisk() && performance.now() - clicked.timeStamp < %d) await new Promise(go => setTimeout(go, 20));
 		return true;

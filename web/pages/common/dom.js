@@ -52,9 +52,9 @@ export function patch(parent, ...contents) {
   while (parent.childNodes.length > wanted.length) parent.lastChild.remove();
 }
 
-// A link is never reused for another target: the focus would move unannounced.
+// A link is never reused for another target, nor a button for another's work: the focus would move unannounced.
 function isSameThing(a, b) {
-  return a.nodeName === b.nodeName && a.href === b.href;
+  return a.nodeName === b.nodeName && a.href === b.href && (a.nodeName !== "BUTTON" || a.id === b.id);
 }
 
 function patchElement(present, next) {

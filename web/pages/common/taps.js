@@ -6,19 +6,25 @@
 const doubleTapMs = 500;
 const doubleTapPx = 40;
 
-/** Drops a tap that closely follows one whose control has left the page. Controls that stay, such as a stepper's, take every tap. */
+/** @type {{tap: MouseEvent, target: Node, isSpent?: boolean} | undefined} */
+let last;
+
+/** Drops a tap that closely follows one whose control has left the page, or that was spent. Other controls, such as a stepper's, take every tap. */
 export function dropStrayTaps() {
-  /** @type {{tap: MouseEvent, target: Node} | undefined} */
-  let last;
   addEventListener("click", (tap) => {
     if (tap.detail === 0) return; // it is a key
-    if (last && !last.target.isConnected && isDouble(last.tap, tap)) {
+    if (last && (last.isSpent || !last.target.isConnected) && isDouble(last.tap, tap)) {
       tap.preventDefault();
       tap.stopPropagation();
     } else {
       last = { tap, target: /** @type {Node} */ (tap.target) };
     }
   }, { capture: true });
+}
+
+/** Says that the last tap has begun some work, which the other half of a double tap must not repeat, undo or confirm. */
+export function spendTap() {
+  if (last) last.isSpent = true;
 }
 
 /**

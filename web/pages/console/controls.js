@@ -1,7 +1,9 @@
 // Buttons, fields and dialogs, and how they report what came of them.
 
 import { fill, h, notice, patch } from "../common/dom.js";
+import { spendTap } from "../common/taps.js";
 import { Problem } from "./api.js";
+import { released } from "./presses.js";
 
 export const zone = Intl.DateTimeFormat().resolvedOptions().timeZone.replaceAll("_", " ");
 
@@ -27,6 +29,7 @@ const busy = new WeakSet();
 export async function attempt(control, work) {
   if (busy.has(control)) return;
   busy.add(control);
+  spendTap();
   control.setAttribute("aria-busy", "true");
   say();
   try {
@@ -170,9 +173,11 @@ export function live(draw, everyMs = refreshMs) {
       if (!(error instanceof Problem)) throw error;
       return notice("warn", error.message);
     });
+    const took = performance.now() - began;
+    await released();
     pending--;
     // Counting a large roll holds the store, which the mail needs too.
-    restUntil = everyMs < refreshMs ? 0 : began + Math.min(8 * (performance.now() - began), 10 * refreshMs);
+    restUntil = everyMs < refreshMs ? 0 : began + Math.min(8 * took, 10 * refreshMs);
     if (mine > shown) patch(element, contents);
     shown = Math.max(shown, mine);
   };

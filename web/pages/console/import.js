@@ -7,6 +7,7 @@ import { groupLabel } from "../explorer/words.js";
 import { api, get, saveOver } from "./api.js";
 import { attempt, button, editing, filePicker, reload, report } from "./controls.js";
 import { fitNotice } from "./fit.js";
+import { released } from "./presses.js";
 
 const shownRows = 50;
 const mostBreakdowns = 8;
@@ -61,6 +62,7 @@ export async function importTab(context) {
     return (applying = applying.then(async () => {
       await saveOver(versions, `${path}/reading`, reading);
       const found = await get(`${path}/roll`);
+      await released();
       if (mine !== asked) return; // these findings are out of date, and the next would replace a button as it was pressed
       draw(found);
       fit.refresh();

@@ -8,6 +8,7 @@ import { closeDialog, say, settled } from "./controls.js";
 import { logPage } from "./log.js";
 import { pollsPage } from "./polls.js";
 import { pollPage } from "./poll.js";
+import { released } from "./presses.js";
 import { may, me } from "./rights.js";
 import { roomPage } from "./room.js";
 import { saved } from "./saving.js";
@@ -20,6 +21,7 @@ let latest = 0;
 async function draw(section, ...rest) {
   await saved();
   const home = await get("home");
+  await released();
   Object.assign(me, home.me);
   fill(document.getElementById("person"), signedInAs());
   document.querySelector("footer").hidden = me.shared;
@@ -57,6 +59,7 @@ async function show() {
     return h("div.lone.stack", h("h1", "The console"), notice("warn", error.message), h("p", h("a", { href: "#/" }, "Your polls")));
   });
   await settled();
+  await released();
   if (mine !== latest) return;
   main.ariaBusy = null;
   fill(main, contents);
