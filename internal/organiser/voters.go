@@ -2,6 +2,7 @@ package organiser
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"strings"
 
@@ -51,6 +52,19 @@ func (d *Desk) Voters(id, selection, search string) ([]Voter, error) {
 	return slices.DeleteFunc(voters, func(v Voter) bool {
 		return !selected(v) || (search != "" && !strings.Contains(records.Searchable(v.MemberNo+"\n"+v.Name+"\n"+v.Email+"\n"+v.Group), search))
 	}), err
+}
+
+// FindMember returns the one present member whom a typed number, address or name stands for.
+func (d *Desk) FindMember(id, who string) (Member, error) {
+	p, err := d.db.Polls.Get(id)
+	if err != nil {
+		return Member{}, err
+	}
+	v, unfound := rollchange.Find(d.db.Members.Each(p, &err), strings.TrimSpace(who))
+	if e, _ := errors.AsType[rollchange.Error](unfound); e.Obstacle == rollchange.NotListed || (unfound == nil && v.Weight == 0) {
+		unfound = problemf("No member has the name, address or number “%.80s”. Type a part of it, and choose from the list.", who)
+	}
+	return v, cmp.Or(err, unfound)
 }
 
 func (d *Desk) isOutlived(p *Poll) bool {

@@ -681,6 +681,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A restore dropped check-ins, and a motion was wrongly carried](restore-drops-check-ins.md)
 - [The libraries guessed whether a contest counts weights](libraries-guessed-unweighted.md)
 - [A double click checked a member in and out again](double-click-checks-in-and-out.md)
+- [A proxy was taken from a namesake](proxy-from-a-namesake.md)
 
 ## Reviews of the fixes
 

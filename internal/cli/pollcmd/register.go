@@ -74,7 +74,7 @@ var obstacleWords = map[rollchange.Obstacle]struct{ what, hint string }{
 	rollchange.NoRoll:         {"it is not known who has a pass already without {file}, which was written beside the poll's first passes", nameTheFile},
 	rollchange.NeedsMemberNo:  {"the roll goes by member numbers, and {voter} has none", "name their column with --member-column"},
 	rollchange.HasNoMemberNos: {"the roll was made without member numbers, and cannot be given them", "leave out --member-column, or make a new roll from this file"},
-	rollchange.NamesSeveral:   {`several members have "{voter}"`, "give a member number"},
+	rollchange.NamesSeveral:   {`several members have "{voter}"`, `give a member number or an address that only one has, or a voter number in the form "#7"; "voters --csv" lists those`},
 	rollchange.Renumbered: {"{voter} is in this file under another number, with the same name and address, so one person could vote twice",
 		"if a spreadsheet has changed the number, mend it; if they are to vote under the new one, give --different-people"},
 	rollchange.WeightUnknown: {"voter number {number}'s weight is not known without {file}, which was written beside the poll's first passes",

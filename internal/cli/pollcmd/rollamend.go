@@ -196,7 +196,7 @@ func removeMembersCommand() *cobra.Command {
 	return rc.command(&cobra.Command{
 		Use:   "remove ROLL MEMBER...",
 		Short: "End members' links",
-		Long:  "End the links of members, named by member number or address, or by name if they have neither. Votes that they have cast stay counted.",
+		Long:  "End the links of members, named by member number, by an address or a name that only one has, or by voter number, as \"#7\". Votes that they have cast stay counted.",
 		Args:  cobra.MinimumNArgs(2),
 	}, func(args []string) error {
 		rc.edit.Leave = args

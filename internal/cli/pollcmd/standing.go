@@ -65,7 +65,7 @@ var standingWords = map[rollchange.Obstacle]struct{ what, hint string }{
 	rollchange.OtherFirstRoll: {"these are not the members that roll {roll} began with", "give the same members in the same order, with the same weights and groups"},
 	rollchange.WeightUnknown:  {"roll {roll}'s members have weights, and this file gives none", "name its column with --weight-column, or give --weight-column none for a weight of 1"},
 	rollchange.HasNumber:      {"{voter} is a member already, with another name, address, weight or group", `change those with "roll replace" or "roll update"`},
-	rollchange.NotListed:      {`"{voter}" is not a member of roll {roll}`, "give their member number or address, or their name if they have neither"},
+	rollchange.NotListed:      {`"{voter}" is not a member of roll {roll}`, "give their member number, address or name"},
 	rollchange.NeedsMemberNo:  obstacleWords[rollchange.NeedsMemberNo],
 	rollchange.HasNoMemberNos: obstacleWords[rollchange.HasNoMemberNos],
 	rollchange.NamesSeveral:   obstacleWords[rollchange.NamesSeveral],

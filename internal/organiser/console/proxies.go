@@ -21,6 +21,7 @@ func (c *Console) proxyRoutes() []route {
 	const path = "/api/polls/{poll}/proxies"
 	return []route{
 		reads(staff.Look, path, func(r call) (any, error) { return r.desk.Proxies(r.poll) }),
+		reads(staff.Look, "/api/polls/{poll}/member", func(r call) (any, error) { return r.desk.FindMember(r.poll, r.FormValue("who")) }),
 		does(staff.Run, "POST "+path, loggedByTheDesk, taking(func(r call, g delegation) error {
 			if g.Giver == "" {
 				return rollchange.Error{Obstacle: rollchange.NotListed}

@@ -96,7 +96,7 @@ func (c Census) holder(serial uint32) (Member, bool) {
 	return c.holders[place], true
 }
 
-// ByNumber names a member of a poll's own roll, whatever the others are called.
+// ByNumber names a member by their voter number, whatever the others are called.
 func ByNumber(serial uint32) string { return fmt.Sprint("#", serial) }
 
 // find returns the number of a voter who is named by number, address or name.
@@ -105,11 +105,7 @@ func (c Census) find(who string) (uint32, error) {
 	named := roll.Voter{Name: who}
 	digits, onlyNumber := strings.CutPrefix(who, "#")
 	if !onlyNumber && slices.ContainsFunc(c.holders, func(v Member) bool { return v.MemberNo != "" }) {
-		members := directoryFor([]string{who})
-		for _, v := range c.holders {
-			members.see(v)
-		}
-		v, err := members.find(who)
+		v, err := Find(slices.Values(c.holders), who)
 		return v.Serial, err
 	}
 	if number, err := strconv.ParseUint(digits, 10, 32); err == nil {
@@ -119,12 +115,8 @@ func (c Census) find(who string) (uint32, error) {
 		}
 		return 0, Error{Obstacle: NameOrNumber, Voter: named, Number: c.holders[namesake].Serial}
 	}
-	key := named.Key()
-	place := slices.IndexFunc(c.holders, func(v Member) bool { return v.Key() == key })
-	if place < 0 {
-		return 0, Error{Obstacle: NotListed, Voter: named}
-	}
-	return c.holders[place].Serial, nil
+	v, err := Find(slices.Values(c.holders), who)
+	return v.Serial, err
 }
 
 // lacksFirstRoll reports whether the store is without some of the voters that the poll began with.

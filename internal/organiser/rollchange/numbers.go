@@ -8,50 +8,6 @@ import (
 
 // On a roll with member numbers, the number alone says who is who, and nothing in namesakes.go applies.
 
-// A directory has the members whom a request names, by each way in which it can. Beside a member number, an address or a name will do if only one has it.
-type directory map[string][]Member
-
-func directoryFor(names []string) directory {
-	d := directory{}
-	for _, who := range names {
-		d[keyOf(who)], d[numberKeyOf(who)] = nil, nil
-	}
-	delete(d, "")
-	return d
-}
-
-func numberKeyOf(who string) string { return roll.Voter{MemberNo: who}.Key() }
-
-func (d directory) see(v Member) {
-	if len(d) == 0 {
-		return
-	}
-	keys := []string{v.Key()}
-	if v.MemberNo != "" && v.Weight > 0 {
-		keys = append(keys, v.Contact())
-	}
-	for _, key := range keys {
-		if others, isNamed := d[key]; isNamed && len(others) < 2 {
-			d[key] = append(others, v)
-		}
-	}
-}
-
-// find may return one who has left.
-func (d directory) find(who string) (Member, error) {
-	found := d[numberKeyOf(who)]
-	if len(found) == 0 {
-		found = d[keyOf(who)]
-	}
-	switch len(found) {
-	case 0:
-		return Member{}, Error{Obstacle: NotListed, Voter: roll.Voter{Name: who}}
-	case 1:
-		return found[0], nil
-	}
-	return Member{}, Error{Obstacle: NamesSeveral, Voter: roll.Voter{Name: who}}
-}
-
 // checkNumbering refuses to mix voters who have numbers with those who have none, since one person could then be among both.
 func (d *draft) checkNumbering() error {
 	at := slices.IndexFunc(d.Join, func(v roll.Voter) bool { return (v.MemberNo != "") != d.isNumbered })

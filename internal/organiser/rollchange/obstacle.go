@@ -128,7 +128,7 @@ var obstacleWords = map[Obstacle]string{
 	NumbersUnseen:   "Voter numbers from {number} on may have been given out elsewhere, and {voter} may have one of them.",
 	NeedsMemberNo:   "This roll goes by member numbers, and {voter} has none.",
 	HasNoMemberNos:  "This roll was made without member numbers, and cannot be given them. Make a new roll from this file.",
-	NamesSeveral:    "Several members have “{voter}”. Give a member number.",
+	NamesSeveral:    "Several members have “{voter}”. Choose one from the list.",
 	Renumbered:      "{voter} is in this list under another number, with the same name and address. If a spreadsheet has changed the number, mend it. If they are to vote under both, " + tickDifferent,
 	HolderHasGiven:  "{voter} has given their own proxy, and so cannot hold one.",
 	GiverHolds:      "{voter} holds a proxy, which cannot be passed on. Withdraw that first.",

@@ -11,7 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
-// A Request is what an organiser asks of a roll. Members are named by [roll.Voter.Who].
+// A Request is what an organiser asks of a roll. Members are named as for [Find].
 // On a standing roll, what is so already is passed over, so only a renewal does anything when it is asked for again.
 //
 // A command knows its own unfinished change by a digest of this as JSON, so a new field must be left out of that while it is zero.

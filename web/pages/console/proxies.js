@@ -8,28 +8,43 @@ import { button, closeDialog, confirm, copy, dialog, editing, form, live, localI
 import { may } from "./rights.js";
 import { labelOf, whoCell } from "./voters.js";
 
-/** @typedef {{id: number, name?: string, email?: string, member_no?: string}} Member */
+/** @typedef {{id: number, number: number, name?: string, email?: string, member_no?: string, left?: boolean}} Member */
 /** @typedef {{giver: Member, holder: Member}} Proxy */
 /** @typedef {{held: Proxy[], most: number, ends_ms: number}} Proxies */
 
-/** How a request names a member. @param {Member} member */
-const whoIs = ({ member_no, email, name }) => member_no || email || name;
+/** How a request names a member, and nobody else. @param {Member} member */
+const whoIs = ({ member_no, email, number }) => member_no || email || `#${number}`;
 
-/** A field that offers the members who match what is typed. @type {(edit: ReturnType<typeof editing>, key: string, label: string, path: string) => HTMLElement} */
-function memberField(edit, key, label, path) {
+/** Tells namesakes apart. @param {Member} member */
+const fullLabelOf = (member) => (member.name && !member.member_no ? `${member.name} (${member.email ?? "no address"})` : labelOf(member));
+
+/**
+ * A field that offers the members who match what is typed. Chosen refuses a text that fits nobody, or several.
+ * @type {(key: string, label: string, path: string) => {field: HTMLElement, chosen: () => Promise<Member>}}
+ */
+function memberField(key, label, path) {
   const offers = h("datalist", { id: `proxy-${key}-offers` });
-  const field = edit.text(key, label, "Type part of a name, an address or a member number, and choose from the list.", { required: true, autocomplete: "off", list: offers.id });
+  const typed = { [key]: "" };
+  /** @type {Map<string, Member>} */
+  const offered = new Map();
+  /** @param {Member} member */
+  const offer = (member) => {
+    const value = member.member_no || member.email || fullLabelOf(member);
+    offered.set(value, member);
+    return h("option", { value }, [member.name, member.email].filter(Boolean).join(" · "));
+  };
   /** @type {ReturnType<typeof setTimeout>} */
   let pause;
-  field.addEventListener("input", (/** @type {Event} */ { target }) => {
+  const search = () => {
     clearTimeout(pause);
     pause = setTimeout(async () => {
-      const { voters = [] } = await get(`${path}/voters`, { selection: "all", search: /** @type {HTMLInputElement} */ (target).value }).catch(() => ({}));
-      fill(offers, voters.map((/** @type {Member} */ member) => h("option", { value: whoIs(member) }, [member.name, member.email].filter(Boolean).join(" · "))));
+      const { voters = [] } = await get(`${path}/voters`, { selection: "all", search: typed[key] }).catch(() => ({}));
+      fill(offers, voters.filter((/** @type {Member} */ { left }) => !left).map(offer));
     }, 250);
-  });
+  };
+  const field = editing(typed, "proxy", search).text(key, label, "Type part of a name, an address or a member number, and choose from the list.", { required: true, autocomplete: "off", list: offers.id });
   field.append(offers);
-  return field;
+  return { field, chosen: async () => offered.get(typed[key]) ?? get(`${path}/member`, { who: typed[key] }) };
 }
 
 /** @type {(edit: ReturnType<typeof editing>) => HTMLElement} */
@@ -37,16 +52,17 @@ const endField = (edit) => edit.text("ends", "The meeting ends", `In your time z
 
 /** @type {(all: Proxies, path: string) => void} */
 function giveDialog({ ends_ms }, path) {
-  const asked = { giver: "", holder: "", ends: "", other_polls_too: false };
+  const asked = { ends: "", other_polls_too: false };
   const edit = editing(asked, "proxy");
+  const fields = [memberField("giver", "Who gives it", path), memberField("holder", "Who holds it", path)];
   const give = async () => {
-    await api("POST", `${path}/proxies`, { ...asked, giver: asked.giver.trim(), holder: asked.holder.trim() || " ", ends_ms: ends_ms ? 0 : readLocal(asked.ends).getTime() });
+    const [giver, holder] = await Promise.all(fields.map(({ chosen }) => chosen()));
+    await api("POST", `${path}/proxies`, { ...asked, giver: whoIs(giver), holder: whoIs(holder), ends_ms: ends_ms ? 0 : readLocal(asked.ends).getTime() });
     closeDialog();
-    return `The proxy is given. The holder needs their new link, which ${(await get(path)).inviting ? "is mailed to them if they have an address" : "you can copy or print here"}.`;
+    return `The proxy is given: ${fullLabelOf(holder)} votes for ${fullLabelOf(giver)}. The holder needs their new link, which ${holder.email && (await get(path)).inviting ? "is mailed to them" : "you can copy or print here"}.`;
   };
   dialog("Give a proxy", form("give-proxy", "Give the proxy", give,
-    memberField(edit, "giver", "Who gives it", path),
-    memberField(edit, "holder", "Who holds it", path),
+    fields.map(({ field }) => field),
     !ends_ms && endField(edit),
     h("p.small", "The giver's link stops working, and the holder gets one link that casts both votes. A vote that the giver has cast stands."),
     edit.tick("other_polls_too", "In other open polls too.", "Needed only if the console asks.")));
