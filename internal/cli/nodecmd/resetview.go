@@ -95,6 +95,9 @@ func (v planView) writeCharter(w io.Writer) {
 		}
 		fmt.Fprint(w, "\nIts settings are the source's word, so check them:\n")
 		writeSettings(w, c.Settings)
+		if v.Present.NeedsFifthEdition() && !c.Settings.NeedsFifthEdition() {
+			fmt.Fprint(w, "\nTHE PARTIES' NAMES, parties-only AND dormant-after ARE UNDONE, as the copy is from before them. Propose them again once the ledger has opened.\n")
+		}
 		fmt.Fprintf(w, "\nThe keepers of replicas %v have signed its charter, and it takes %d.\n", c.SignedBy, v.Present.Signers)
 		if c.CopyRoster != nil {
 			fmt.Fprintf(w, "THE COPY HAS A CHANGE OF KEEPERS THAT THIS PLAN UNDOES. Plan again with the latest genesis file, or have %d of those keepers sign too.\n", c.CopyRoster.Signers)

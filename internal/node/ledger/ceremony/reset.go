@@ -26,6 +26,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -144,8 +145,8 @@ func (s *Stopped) Plan(reports []reset.Report, seating *genesis.Genesis) (reset.
 	}
 	verdict, err := plan.Weigh(s.genesis)
 	// Nobody could sign on from a charter of a loss that was logged, but that the keepers have given up.
-	if err == nil && (verdict.Loss != "" || seating != nil || copied.Summary().Era.LossMs > known.Present().TimeMs()) {
-		after := max(known.Present().TimeMs(), book.Own().Charter().GetTimeMs(), copied.Summary().Era.TimeMs, reset.LastNumber(known, reports))
+	if err == nil && (verdict.Loss != "" || seating != nil || copied.Rehearsed().LossMs > known.Present().TimeMs()) {
+		after := max(known.Present().TimeMs(), book.Own().Charter().GetTimeMs(), copied.Rehearsed().EraMs, reset.LastNumber(known, reports))
 		fromCopy, chainErr := era.NewChain(copied.Network())
 		if chainErr != nil {
 			return plan, chainErr
@@ -153,26 +154,32 @@ func (s *Stopped) Plan(reports []reset.Report, seating *genesis.Genesis) (reset.
 		if _, _ = fromCopy.Take(plan.Records...); fromCopy.Present().ID != known.Present().ID {
 			plan.CopyRoster = new(fromCopy.Present().Network.Roster())
 		}
-		plan.Charter, err = draftLoss(verdict.Present, seating, latestSettings(copied, verdict.Present), max(time.Now().UnixMilli(), after+1), plan.Copy)
+		plan.Charter, err = draftLoss(plan, copied, verdict.Present, seating, max(time.Now().UnixMilli(), after+1))
 	}
 	plan.Sign(s.genesis, s.key)
 	return plan, err
 }
 
 // latestSettings are the copy's, unless it is of an earlier era. Its boxes and gateways may then have been replaced since, for stolen keys.
-func latestSettings(copied *state.State, present *genesis.Genesis) genesis.Settings {
-	old, settings := copied.Settings(), present.Settings
-	if copied.Summary().Era.TimeMs >= present.Charter().GetTimeMs() {
+func latestSettings(copied state.Rehearsal, present *genesis.Genesis) genesis.Settings {
+	old, settings := copied.Settings, present.Settings
+	if copied.EraMs >= present.Charter().GetTimeMs() {
 		return old
 	}
 	if kept := settings.AllShards(); len(old.Shards) > len(kept) { // a loss from a still older copy took some away
 		settings.Shards = slices.Concat(kept, old.Shards[len(kept):])
 	}
+	// The charter is the next entry of the copy's log, so no later edition can begin before it.
+	if copied.Edition < genesis.FifthEdition {
+		settings.Parties, settings.PartiesOnly, settings.DormantAfterMs = nil, false, 0
+	}
 	return settings
 }
 
-// draftLoss keeps the settings, but for shards that are not those of the roster.
-func draftLoss(present, seating *genesis.Genesis, settings genesis.Settings, timeMs int64, head reset.Head) ([]byte, error) {
+// draftLoss keeps the settings, but for shards that are not those of the roster. It tries the
+// charter on the copy, since replicas that have applied one serve nobody until it is logged.
+func draftLoss(plan reset.Plan, copied *state.State, present, seating *genesis.Genesis, timeMs int64) ([]byte, error) {
+	settings := latestSettings(copied.Rehearsed(), present)
 	next, shards := cmp.Or(seating, present), len(settings.AllShards())
 	if (seating != nil && len(seating.Shards) > 0) || next.Roster().CheckShards(settings.Shards) != nil {
 		settings.Shards = next.Shards
@@ -180,7 +187,12 @@ func draftLoss(present, seating *genesis.Genesis, settings genesis.Settings, tim
 	if len(settings.AllShards()) < shards {
 		return nil, fmt.Errorf("the copy has %d shards, and the roster must list its boxes in each", shards)
 	}
-	return proto.Marshal(present.Loss(timeMs, next.Roster(), settings, uint64(head.Size), head.Root))
+	charter := present.Loss(timeMs, next.Roster(), settings, uint64(plan.Copy.Size), plan.Copy.Root)
+	command := &rulespb.Command{Kind: &rulespb.Command_Charter{Charter: &rulespb.Charter{Era: era.Signed(charter), Records: plan.Records}}}
+	if err := copied.TryLoss(command, time.UnixMilli(timeMs)); err != nil {
+		return nil, fmt.Errorf("this copy would refuse the charter of the reset: %w", err)
+	}
+	return proto.Marshal(charter)
 }
 
 // inspect describes the copy in a plan, and returns its state.

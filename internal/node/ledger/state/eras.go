@@ -125,6 +125,30 @@ func (s *State) Network() *genesis.Genesis {
 	return s.rules.Era()
 }
 
+// A Rehearsal is the state as the end of a stopped replica's log leaves it. [State.Summary] and
+// [State.Settings] lack the entries that were not yet applied when it stopped.
+type Rehearsal struct {
+	Settings genesis.Settings
+	Edition  uint32
+	// EraMs and LossMs are the times of the log's last charter and last loss, or zero.
+	EraMs, LossMs int64
+}
+
+// Rehearsed is for after [replica.Inspect].
+func (s *State) Rehearsed() Rehearsal {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return Rehearsal{s.rules.Settings(), s.rules.Stats().Edition, s.rules.Era().Charter().GetTimeMs(), s.rules.LossMs()}
+}
+
+// TryLoss is [State.CheckLoss] for a charter that was written for this log, and that the keepers have yet to sign.
+func (s *State) TryLoss(command *rulespb.Command, now time.Time) error {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	_, err := s.rules.Check(command, rules.Stored{}, now)
+	return err
+}
+
 // CheckLoss reports why the charter of a loss would be refused as the next entry, or nil.
 func (s *State) CheckLoss(command *rulespb.Command, now time.Time) error {
 	s.mu.RLock()
