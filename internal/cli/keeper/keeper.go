@@ -46,7 +46,7 @@ func Run(ctx context.Context, replica ledger.Config, inner box.Config) error {
 	defer running.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	replica.Box, replica.BoxLevel = b, b.Ready
+	replica.Box, replica.BoxLevel, replica.BoxCopied = b, b.Ready, b.Copied
 	running.Go(func() { _ = b.Run(ctx) }) // it logs its error, and goes on saying it to every caller
 	return ledger.Run(ctx, replica)
 }

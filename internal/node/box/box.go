@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -40,6 +41,8 @@ type Box struct {
 	// started is closed once its first opening serves or has failed.
 	started  chan struct{}
 	endStart func()
+	// copying is set until a box that began on an empty folder has first caught up.
+	copying atomic.Bool
 
 	mu      sync.Mutex
 	current *opening
@@ -62,6 +65,7 @@ func New(cfg Config) (*Box, error) {
 		cfg: cfg, tunables: cmp.Or(cfg.Tunables, Defaults()), log: cmp.Or(cfg.Log, slog.Default()), eras: eras,
 		limits: newLimits(), metrics: newMetrics(), whyNot: errIdle, started: make(chan struct{}),
 	}
+	b.copying.Store(store.IsCopying(cfg.Disk, cfg.Dir))
 	b.endStart = sync.OnceFunc(func() { close(b.started) })
 	b.settings, b.handle = newSettings(eras.Present().Network, cfg.Identity), newHandler(b)
 	if cfg.Metrics != nil {

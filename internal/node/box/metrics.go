@@ -62,6 +62,13 @@ func (b *Box) collectors() []prometheus.Collector {
 		gauge("disk_free_bytes", "Room left for its folder.", host.FreeGauge(b.cfg.Dir)),
 		gauge("live_bytes", "What is still needed of its segments.", read(func(o *opening) int64 { return o.store.Figures().LiveBytes })),
 		gauge("untaken_bytes", "Stored ballots that the ledger has not taken.", read(func(o *opening) int64 { return o.store.Figures().UntakenBytes })),
-		gauge("work_cache_bytes", "Memory that holds epoch keys, summed dealings and totals.", read(func(o *opening) int64 { return int64(o.holder.CachedBytes()) })),
+		gauge("work_cache_bytes", "Memory that holds epoch keys, summed dealings and totals.", read((*opening).cachedWorkBytes)),
 	)
+}
+
+func (o *opening) cachedWorkBytes() int64 {
+	if o.hasLeft() { // it has no holder
+		return 0
+	}
+	return int64(o.holder.CachedBytes())
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
 // serve answers on the replica's port until ctx ends.
@@ -43,4 +44,13 @@ func (l *limits) withBox(own, box http.Handler) http.Handler {
 		l.identify(r) // which keeps a known caller's connection
 		box.ServeHTTP(w, r)
 	})
+}
+
+// checkBoxCopied keeps a replica on a new machine from being ready while its box is empty.
+// Keepers replace the next machine once it is, and could otherwise lose every copy of a ballot.
+func (n *node) checkBoxCopied(copied func() error) error {
+	if copied == nil || n.state.Summary().Jobs == 0 || !slices.ContainsFunc(n.state.Settings().AllShards(), genesis.Shard.Inner) {
+		return nil
+	}
+	return copied()
 }

@@ -99,8 +99,12 @@ func (s *Store) claim() error {
 	if err != nil {
 		return err
 	}
-	if s.cfg.Rebuild || lossMs != s.cfg.Stamp.LossMs { // the index may have rows that the log has lost
+	// With no stamp the index may be another keeper's. After a loss it may have rows that the log has lost.
+	if s.cfg.Rebuild || found == "" || lossMs != s.cfg.Stamp.LossMs {
 		s.indexDisk.discard()
+	}
+	if found == "" {
+		s.write(func() error { return replaceFile(disk, s.path(copyingFile), nil) })
 	}
 	for _, name := range []string{stampFile, stampCopy} {
 		if has, _ := soundStamp(disk, dir, name); has != want {

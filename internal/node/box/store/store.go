@@ -44,7 +44,7 @@ type Config struct {
 	SegmentBytes int64
 	SegmentAge   time.Duration
 	Log          *slog.Logger
-	// Rebuild discards the index. Set it after [ErrBadIndex], since a disk that takes no writes keeps the bad one.
+	// Rebuild discards the index. Set it if that is another keeper's, and after [ErrBadIndex], since a disk that takes no writes keeps the bad one.
 	Rebuild bool
 }
 
