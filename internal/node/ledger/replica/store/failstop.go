@@ -23,8 +23,8 @@ var ErrDisk = errors.New("replica: disk failure")
 // returned: the goroutine that meets it is parked, and Failed is closed for the
 // process to report it and exit. The next start goes through the gate as usual.
 //
-// A write that is refused for want of room is another matter, since the kernel has taken
-// nothing that it could drop. After [Disk.AwaitRoom] it waits, as on a disk that hangs.
+// A write that is refused for want of room is another matter. After [Disk.AwaitRoom] it
+// waits, as on a disk that hangs, and then checks that no earlier write was dropped.
 type Disk struct {
 	vfs.FS
 	once   sync.Once
@@ -65,7 +65,7 @@ func (d *Disk) opened(name string, open func() (vfs.File, error)) (vfs.File, err
 		f, err = open()
 		return err
 	}))
-	return file{f, d, name}, nil
+	return file{f, d, name, new(unsynced)}, nil
 }
 
 // NewDisk wraps a file system.
@@ -136,7 +136,7 @@ func (d *Disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, option
 func (d *Disk) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := d.FS.ReuseForWrite(old, name, category)
 	d.Check(err)
-	return file{f, d, name}, nil
+	return file{f, d, name, new(unsynced)}, nil
 }
 
 func (d *Disk) OpenDir(name string) (vfs.File, error) {
@@ -144,15 +144,16 @@ func (d *Disk) OpenDir(name string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return file{f, d, name}, nil
+	return file{f, d, name, new(unsynced)}, nil
 }
 
 func (d *Disk) Unwrap() vfs.FS { return d.FS }
 
 type file struct {
 	vfs.File
-	disk *Disk
-	name string
+	disk     *Disk
+	name     string
+	unsynced *unsynced
 }
 
 func (f file) check(doing string, err error) error {
@@ -162,26 +163,46 @@ func (f file) check(doing string, err error) error {
 	return nil
 }
 
-func (f file) Write(p []byte) (written int, _ error) {
+// put makes a write of p at some offset, with as many tries as it takes. The caller holds the lock.
+func (f file) put(p []byte, offset int64, try func() error) error {
+	written, tries := spanOf(p, offset), 0 // a file may change p
 	err := f.disk.withRoom(func() error {
+		tries++
+		return try()
+	})
+	f.unsynced.writes = append(f.unsynced.writes, written)
+	if err == nil && tries > 1 {
+		if err = f.File.SyncData(); err == nil {
+			err = f.unsynced.readBack(f.disk.FS, f.name)
+		}
+	}
+	return f.check("writing", err)
+}
+
+func (f file) Write(p []byte) (written int, _ error) {
+	f.unsynced.mu.Lock()
+	defer f.unsynced.mu.Unlock()
+	offset := f.unsynced.end
+	f.unsynced.end += int64(len(p))
+	return len(p), f.put(p, offset, func() error {
 		n, err := f.File.Write(p[written:])
 		written += n
 		return err
 	})
-	return written, f.check("writing", err)
 }
 
 // WriteAt begins again from the start, which keeps direct writes aligned.
-func (f file) WriteAt(p []byte, offset int64) (n int, _ error) {
-	err := f.disk.withRoom(func() (err error) {
-		n, err = f.File.WriteAt(p, offset)
+func (f file) WriteAt(p []byte, offset int64) (int, error) {
+	f.unsynced.mu.Lock()
+	defer f.unsynced.mu.Unlock()
+	return len(p), f.put(p, offset, func() error {
+		_, err := f.File.WriteAt(p, offset)
 		return err
 	})
-	return n, f.check("writing", err)
 }
 
-func (f file) Sync() error     { return f.check("syncing", f.File.Sync()) }
-func (f file) SyncData() error { return f.check("syncing", f.File.SyncData()) }
+func (f file) Sync() error     { return f.check("syncing", f.unsynced.sync(f.File.Sync)) }
+func (f file) SyncData() error { return f.check("syncing", f.unsynced.sync(f.File.SyncData)) }
 
 func (f file) SyncTo(length int64) (bool, error) {
 	full, err := f.File.SyncTo(length)
