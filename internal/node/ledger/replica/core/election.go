@@ -44,6 +44,7 @@ type electionTimer struct {
 	campaignAt    time.Duration // the silence at which to campaign
 	nextHeartbeat time.Duration
 	decidedBy     time.Duration // when its last vote should have been counted, and the winner heard
+	votedAt       time.Duration // on Node.awake: when its last vote was durable
 	actedAt       time.Duration // when it last canvassed, voted or yielded
 	yielded       bool          // to a far candidate, since its own last campaign
 	withdrawn     bool          // from its latest campaign, in favour of a rival or of a fresh turn
@@ -193,10 +194,12 @@ func (n *Node) awaitOthersVotes(took time.Duration) {
 	if n.raft != nil && n.raft.BasicStatus().RaftState == raft.StateCandidate {
 		wait *= 3
 	}
-	if n.vote.For != 0 && n.vote.For != raftID(n.cfg.Self) {
-		e.decidedBy = n.now.Mono + n.distance + turn/2
+	distance := n.distance
+	if e.votedAt = n.awake; n.vote.For != 0 && n.vote.For != raftID(n.cfg.Self) {
+		distance = n.roundTripTo(memberOf(n.vote.For))
+		e.decidedBy = n.now.Mono + distance + turn/2
 	}
-	e.campaignAt = max(e.campaignAt, e.silence+n.distance+turn+wait+n.upTo(turn))
+	e.campaignAt = max(e.campaignAt, e.silence+distance+turn+wait+n.upTo(turn))
 }
 
 // awaitCandidate gives one who has been granted a pre-vote the time to ask for
@@ -210,7 +213,7 @@ func (n *Node) awaitCandidate(candidate int) {
 	if !e.yielded {
 		e.yielded, e.actedAt = true, n.now.Mono
 	}
-	e.campaignAt = max(e.campaignAt, e.silence+n.distance+turn/2)
+	e.campaignAt = max(e.campaignAt, e.silence+n.canvassTakes(candidate)+turn/2)
 }
 
 func (n *Node) tickElection(elapsed time.Duration) {
@@ -230,9 +233,15 @@ func (n *Node) tickElection(elapsed time.Duration) {
 	if e.silence >= loyalty && n.leader >= 0 {
 		_ = n.raft.ForgetLeader() // fails for no follower
 	}
-	if e.silence >= e.campaignAt && !n.logStuck() && !n.writingVote() {
+	// One that is still writing could not count its own pre-vote, and would only hold up those with quicker disks.
+	if e.silence >= e.campaignAt && len(n.writes) == 0 {
 		if n.awaitsFarAnswers(e.actedAt) {
 			e.campaignAt = e.silence + n.upTo(turn)
+			return
+		}
+		if voters := n.awaitedVoters(); len(voters) > 0 {
+			n.askAgain(voters)
+			e.campaignAt = e.silence + n.distance + turn + n.upTo(turn)
 			return
 		}
 		n.postponeCampaign()

@@ -166,7 +166,7 @@ func (w *world) send(m Message) {
 // carry delivers to whichever process runs on the machine by then, even if the
 // sender has since died.
 func (w *world) carry(m Message) {
-	w.after(w.oneWay(), func() {
+	w.after(w.oneWay()+w.machines[m.From].lag+w.machines[m.To].lag, func() {
 		w.machines[m.To].step(func(n *Node) { n.Receive(m) })
 	})
 }
@@ -193,6 +193,7 @@ func (w *world) heal() {
 	w.weather, w.cut, w.intercept = calm, [MaxMembers][MaxMembers]bool{}, nil
 	for _, m := range w.machines {
 		m.floorHangs, m.logHangs, m.applyHangs, m.blobsHang, m.listHangs = false, false, false, false, false
+		m.syncTakes, m.lag = 0, 0
 		m.boot()
 		m.resume()
 	}
