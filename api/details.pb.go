@@ -645,7 +645,7 @@ func (x *Translation_Texts) GetCategories() []string {
 type Paper_Voter struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Serial uint32                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
-	// As in their pass.
+	// As in their pass at each close, unless that contest's at_close says otherwise.
 	Cell          uint32 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
 	Weight        uint64 `protobuf:"varint,3,opt,name=weight,proto3" json:"weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -763,9 +763,11 @@ type Paper_Contest struct {
 	// That of its request.
 	Digest []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The papers that were counted, which leaves out those that were spoilt.
-	Ballots       uint32          `protobuf:"varint,3,opt,name=ballots,proto3" json:"ballots,omitempty"`
-	Weight        uint64          `protobuf:"varint,4,opt,name=weight,proto3" json:"weight,omitempty"`
-	Questions     []*Paper_Totals `protobuf:"bytes,5,rep,name=questions,proto3" json:"questions,omitempty"`
+	Ballots   uint32          `protobuf:"varint,3,opt,name=ballots,proto3" json:"ballots,omitempty"`
+	Weight    uint64          `protobuf:"varint,4,opt,name=weight,proto3" json:"weight,omitempty"`
+	Questions []*Paper_Totals `protobuf:"bytes,5,rep,name=questions,proto3" json:"questions,omitempty"`
+	// Those of struck_off who had another cell or weight at this contest's close, by rising serial. One with no weight was no member then.
+	AtClose       []*Paper_Voter `protobuf:"bytes,6,rep,name=at_close,json=atClose,proto3" json:"at_close,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -835,6 +837,13 @@ func (x *Paper_Contest) GetQuestions() []*Paper_Totals {
 	return nil
 }
 
+func (x *Paper_Contest) GetAtClose() []*Paper_Voter {
+	if x != nil {
+		return x.AtClose
+	}
+	return nil
+}
+
 var File_quorumglass_v1_details_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_details_proto_rawDesc = "" +
@@ -887,7 +896,7 @@ const file_quorumglass_v1_details_proto_rawDesc = "" +
 	"\tCondition\x12\x1a\n" +
 	"\bquestion\x18\x01 \x01(\rR\bquestion\x12\x18\n" +
 	"\aearlier\x18\x02 \x01(\rR\aearlier\x12\x18\n" +
-	"\aoptions\x18\x03 \x03(\rR\aoptions\"\xc7\x03\n" +
+	"\aoptions\x18\x03 \x03(\rR\aoptions\"\xff\x03\n" +
 	"\x05Paper\x12:\n" +
 	"\n" +
 	"struck_off\x18\x01 \x03(\v2\x1b.quorumglass.v1.Paper.VoterR\tstruckOff\x129\n" +
@@ -899,13 +908,14 @@ const file_quorumglass_v1_details_proto_rawDesc = "" +
 	"\x06weight\x18\x03 \x01(\x04R\x06weight\x1a8\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aoptions\x18\x01 \x03(\x04R\aoptions\x12\x14\n" +
-	"\x05blank\x18\x02 \x01(\x04R\x05blank\x1a\xa1\x01\n" +
+	"\x05blank\x18\x02 \x01(\x04R\x05blank\x1a\xd9\x01\n" +
 	"\aContest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x18\n" +
 	"\aballots\x18\x03 \x01(\rR\aballots\x12\x16\n" +
 	"\x06weight\x18\x04 \x01(\x04R\x06weight\x12:\n" +
-	"\tquestions\x18\x05 \x03(\v2\x1c.quorumglass.v1.Paper.TotalsR\tquestionsB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
+	"\tquestions\x18\x05 \x03(\v2\x1c.quorumglass.v1.Paper.TotalsR\tquestions\x126\n" +
+	"\bat_close\x18\x06 \x03(\v2\x1b.quorumglass.v1.Paper.VoterR\aatCloseB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
 
 var (
 	file_quorumglass_v1_details_proto_rawDescOnce sync.Once
@@ -948,11 +958,12 @@ var file_quorumglass_v1_details_proto_depIdxs = []int32{
 	10, // 9: quorumglass.v1.Paper.contests:type_name -> quorumglass.v1.Paper.Contest
 	12, // 10: quorumglass.v1.Election.Contest.limits:type_name -> quorumglass.v1.Electorate.Limit
 	9,  // 11: quorumglass.v1.Paper.Contest.questions:type_name -> quorumglass.v1.Paper.Totals
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	8,  // 12: quorumglass.v1.Paper.Contest.at_close:type_name -> quorumglass.v1.Paper.Voter
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_details_proto_init() }

@@ -112,6 +112,8 @@ type Report struct {
 	// Counted lists, in order, the voter numbers in the poll's batches or rows. It is nil
 	// unless those were gone through, as only a full audit does.
 	Counted []uint32 `json:"counted,omitzero"`
+	// Vacant lists, in order, the voter numbers whose members had left the roll by the close. Only a full audit reads them.
+	Vacant []uint32 `json:"-"`
 	// ShutOut has the signs that voters who came in time were not counted.
 	ShutOut ShutOut `json:"shut_out"`
 	// CountedAfterClose ballots were in line at the close, by their gateways' word.

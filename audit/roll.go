@@ -17,6 +17,8 @@ import (
 type rollHistory struct {
 	made    *api.VoterRoll
 	changes []rollChange
+	// alwaysVacant has the voter numbers that had no member from the request to the close.
+	alwaysVacant map[uint32]bool
 }
 
 type rollChange struct {
@@ -148,9 +150,10 @@ func (r *rollReader) conclude() {
 	}
 	size, raised := r.history.made.Size, uint64(0)
 	isVacant := map[uint32]bool{} // from the request on
+	atClose := map[uint32]uint32{}
 	for _, change := range changes[:claimed.GetRevision()] {
 		for _, g := range change.Generations {
-			if records.IsVacant(g.Generation) && change.Revision <= r.record.Spec().GetRollRevision() {
+			if atClose[g.Serial] = g.Generation; records.IsVacant(g.Generation) && change.Revision <= r.record.Spec().GetRollRevision() {
 				isVacant[g.Serial] = true
 			} else {
 				delete(isVacant, g.Serial)
@@ -166,6 +169,7 @@ func (r *rollReader) conclude() {
 		r.check.find(BrokenRule, "the roll had %d vacant numbers, and the record says %d", vacant, claimed.GetVacant())
 		return
 	}
-	r.examination.roll = &r.history
+	maps.DeleteFunc(atClose, func(_, generation uint32) bool { return !records.IsVacant(generation) })
+	r.examination.roll, r.history.alwaysVacant, r.report.Vacant = &r.history, isVacant, slices.Sorted(maps.Keys(atClose))
 	r.check.show("the registrar signed every change up to revision %d; voter numbers: %d; passes withdrawn: %d", len(changes), size, raised)
 }

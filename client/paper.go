@@ -5,17 +5,21 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client/election"
 	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // Paper is the hand count of an [Election] that takes it.
 type Paper struct {
 	// Voters is the roll's whole list, with the weights and groups of the close.
 	Voters []Voter
+	// VotersAt has, by poll, the list as it was at that contest's close, if a weight or a group was changed between the closes.
+	VotersAt map[uint64][]Voter
 	// StruckOff has the places in it that [StandingRoll.SortPaper] gave.
 	StruckOff []uint32
 	// Counts is by the number of each poll that has a result. One that has failed can have no paper.
@@ -42,7 +46,8 @@ type paperSorter struct {
 	*election.Election
 	contests []election.Contest
 	online   election.Online
-	roll     *organising.VoterRoll
+	// rolls has the roll at each of their closes.
+	rolls []*organising.VoterRoll
 }
 
 func (r *StandingRoll) paperSorter(ctx context.Context, number uint64) (s paperSorter, err error) {
@@ -59,41 +64,114 @@ func (r *StandingRoll) paperSorter(ctx context.Context, number uint64) (s paperS
 	if s.online, err = s.ReadOnline(ctx, r.network.client()); err != nil {
 		return s, err
 	}
-	revision := election.RevisionAtClose(s.contests)
-	s.roll, err = r.network.organiser.RollAt(ctx, s.Roll, revision)
-	return s, err
+	byRevision := map[uint64]*organising.VoterRoll{}
+	for _, contest := range s.contests {
+		revision := contest.RevisionAtClose()
+		if byRevision[revision] == nil {
+			if byRevision[revision], err = r.network.organiser.RollAt(ctx, s.Roll, revision); err != nil {
+				return s, err
+			}
+		}
+		s.rolls = append(s.rolls, byRevision[revision])
+	}
+	return s, nil
 }
 
-// refusal is nil for a member who may be struck off.
+func (s paperSorter) wasMember(place uint32, at *organising.VoterRoll) bool {
+	return place < at.Size && !records.IsVacant(at.Generations[s.PublicNumber(place)])
+}
+
+// refusal is nil for one who did not vote online, and was a member at some close.
 func (s paperSorter) refusal(place uint32) error {
-	switch serial := s.PublicNumber(place); {
-	case s.online[serial]:
+	switch {
+	case s.online[s.PublicNumber(place)]:
 		return api.Refuse(api.Reason_REASON_ALREADY_VOTED, "the member at place %d voted online, so their paper must be set aside", place)
-	case place >= s.roll.Size || s.roll.HadLeftBy(s.roll.Revision, serial):
-		return api.Refuse(api.Reason_REASON_INELIGIBLE, "place %d had no member at the close, so its paper must be set aside", place)
+	case !slices.ContainsFunc(s.rolls, func(at *organising.VoterRoll) bool { return s.wasMember(place, at) }):
+		return notAMember(place)
+	}
+	return nil
+}
+
+func notAMember(place uint32) error {
+	return api.Refuse(api.Reason_REASON_INELIGIBLE, "place %d had no member at the close, so its paper must be set aside", place)
+}
+
+// sender returns what a member was at each close, by the lists of a paper.
+func (s paperSorter) sender(place uint32, lists Paper) (election.Sender, error) {
+	standings, grouped := make([]election.Standing, len(s.contests)), groupedAs(s.rolls[0], new(api.JobSpec))
+	for i, contest := range s.contests {
+		list, differs := lists.VotersAt[contest.Job.Id]
+		if !differs {
+			list = lists.Voters
+		}
+		if !s.wasMember(place, s.rolls[i]) {
+			continue
+		} else if int(place) >= len(list) {
+			return election.Sender{}, fmt.Errorf("the list has no place %d", place)
+		}
+		cell, ok := list[place].cell(grouped)
+		if !ok {
+			return election.Sender{}, fmt.Errorf("%q is none of the groups %q", list[place].Group, grouped.GroupNames())
+		}
+		standings[i] = election.Standing{Cell: cell, Weight: list[place].weight(grouped)}
+	}
+	return election.NewSender(s.PublicNumber(place), s.contests, standings), nil
+}
+
+func checkOnceEach(senders []uint32) error {
+	isSeen := map[uint32]bool{}
+	for _, place := range senders {
+		if isSeen[place] {
+			return fmt.Errorf("place %d is there twice, and only one of its papers may count", place)
+		}
+		isSeen[place] = true
 	}
 	return nil
 }
 
 // SortPaper is given the places of the members who sent a paper, once every contest has ended and before any paper is opened.
 // Those who voted online in any contest, or were no members at the close, are to be set aside. It changes nothing.
+// If one of them joined or left between two contests' closes, the [Reason] is NotAllowed: use [StandingRoll.SortPaperByContest].
 func (r *StandingRoll) SortPaper(ctx context.Context, number uint64, senders []uint32) (struckOff, setAside []uint32, err error) {
 	s, err := r.paperSorter(ctx, number)
-	if err != nil {
+	if err = cmp.Or(err, checkOnceEach(senders)); err != nil {
 		return nil, nil, err
 	}
-	isSeen := map[uint32]bool{}
 	for _, place := range senders {
-		if isSeen[place] {
-			return nil, nil, fmt.Errorf("place %d is there twice, and only one of its papers may count", place)
-		}
-		if isSeen[place] = true; s.refusal(place) == nil {
-			struckOff = append(struckOff, place)
-		} else {
+		switch {
+		case s.refusal(place) != nil:
 			setAside = append(setAside, place)
+		case slices.ContainsFunc(s.rolls, func(at *organising.VoterRoll) bool { return !s.wasMember(place, at) }):
+			return nil, nil, api.Refuse(api.Reason_REASON_NOT_ALLOWED, "place %d had a member at only some contests' closes, so its paper may count in only those: use SortPaperByContest", place)
+		default:
+			struckOff = append(struckOff, place)
 		}
 	}
 	return struckOff, setAside, nil
+}
+
+// SortPaperByContest is [StandingRoll.SortPaper] for an election whose roll changed between its closes. The lists are as in a [Paper].
+// It returns, by place, the polls in which each paper counts. Those places are to be struck off, and the other senders set aside.
+func (r *StandingRoll) SortPaperByContest(ctx context.Context, number uint64, senders []uint32, voters []Voter, votersAt map[uint64][]Voter) (map[uint32][]uint64, error) {
+	s, err := r.paperSorter(ctx, number)
+	if err = cmp.Or(err, checkOnceEach(senders)); err != nil {
+		return nil, err
+	}
+	countsIn := map[uint32][]uint64{}
+	for _, place := range senders {
+		if s.refusal(place) != nil {
+			continue
+		}
+		sender, err := s.sender(place, Paper{Voters: voters, VotersAt: votersAt})
+		if err != nil {
+			return nil, err
+		}
+		in, _ := sender.CountsIn(s.contests)
+		for _, contest := range in {
+			countsIn[place] = append(countsIn[place], contest.Job.Id)
+		}
+	}
+	return countsIn, nil
 }
 
 // SignPaper returns the file for [Network.ResultsWithPaper] and for audits. The network is not told, so publish it with the result.
@@ -103,31 +181,28 @@ func (r *StandingRoll) SignPaper(ctx context.Context, number uint64, counted Pap
 	if err != nil {
 		return nil, err
 	}
-	paper, grouped := new(api.Paper), groupedAs(s.roll, new(api.JobSpec))
+	var senders []election.Sender
 	for _, place := range counted.StruckOff {
-		if err := s.refusal(place); err != nil {
+		sender, err := s.sender(place, counted)
+		if err = cmp.Or(s.refusal(place), err); err != nil {
 			return nil, err
 		}
-		if int(place) >= len(counted.Voters) {
-			return nil, fmt.Errorf("the list has no place %d", place)
+		if in, isWhole := sender.CountsIn(s.contests); len(in) == 0 && !isWhole {
+			return nil, notAMember(place)
 		}
-		voter := counted.Voters[place]
-		cell, ok := voter.cell(grouped)
-		if !ok {
-			return nil, fmt.Errorf("%q is none of the groups %q", voter.Group, grouped.GroupNames())
-		}
-		paper.StruckOff = append(paper.StruckOff, &api.Paper_Voter{Serial: r.PublicNumber(place), Cell: cell, Weight: voter.weight(grouped)})
+		senders = append(senders, sender)
 	}
-	for _, contest := range s.contests {
+	paper := election.NewPaper(s.contests, senders)
+	for i, contest := range s.contests {
 		count, ok := counted.Counts[contest.Job.Id]
 		if !ok {
 			return nil, fmt.Errorf("there is no count of %q, which is poll %d", contest.Title, contest.Job.Id)
 		}
-		part := &api.Paper_Contest{Job: contest.Job.Id, Digest: contest.Job.Requested.Digest, Ballots: count.Papers, Weight: cmp.Or(count.Weight, uint64(count.Papers))}
+		part := paper.Contests[i]
+		part.Ballots, part.Weight = count.Papers, cmp.Or(count.Weight, uint64(count.Papers))
 		for _, totals := range count.Questions {
 			part.Questions = append(part.Questions, &api.Paper_Totals{Options: totals.Options, Blank: totals.Blank})
 		}
-		paper.Contests = append(paper.Contests, part)
 	}
 	if len(counted.Counts) > len(s.contests) {
 		return nil, fmt.Errorf("a count is of a poll that has no result, or is not of election %d", number)

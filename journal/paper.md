@@ -14,7 +14,7 @@
 What is given up: the online ballot always wins over the paper one, even if the paper came first. The voting page says so.
 It takes two steps, because a paper cannot be set aside once it is out of its envelope. The first names those to set aside, and only the second takes totals.
 
-Members count as they were when the first contest closed, by the store's history. One who leaves afterwards keeps their paper, and one who joins afterwards has none. A copy of the store that lacks that history refuses.
+Members count as they were when the first contest closed ([4.1 goes by each contest's own close](bugs/paper-went-by-the-first-close.md)), by the store's history. One who leaves afterwards keeps their paper, and one who joins afterwards has none. A copy of the store that lacks that history refuses.
 
 ## The request says that it takes paper
 

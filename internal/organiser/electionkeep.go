@@ -183,6 +183,11 @@ func (d *Desk) ElectionArchives(id string) (write func(io.Writer) error, _ error
 		}
 	}
 	paper, _, unread := d.savedPaper(id)
+	if outdated := d.checkPaperCurrent(id); outdated != nil {
+		if paper = nil; outdated != ErrListChanged {
+			return nil, outdated
+		}
+	}
 	return func(w io.Writer) error {
 		all := zip.NewWriter(w)
 		if paper != nil {

@@ -177,7 +177,7 @@ func (d *Desk) recallProofs(p *Poll, result *observing.Result) {
 // wasProved goes by the saved result itself, which an earlier version may have written.
 func (d *Desk) wasProved(id string) bool {
 	var saved struct{ Unproved bool }
-	text, err := d.Result(id, "json")
+	text, err := d.db.Files.Result(id, "json")
 	return err == nil && json.Unmarshal(text, &saved) == nil && !saved.Unproved
 }
 
@@ -189,6 +189,9 @@ func (d *Desk) Result(id, extension string) ([]byte, error) {
 	}
 	if p.Stage() == Failed { // a reset can fail a poll whose result was saved
 		return nil, problemf("This poll has no result. %s", summaryOf(p).Failure)
+	}
+	if err := d.checkPaperCurrent(id); err != nil {
+		return nil, err
 	}
 	content, err := d.db.Files.Result(id, extension)
 	if err == nil && content == nil {

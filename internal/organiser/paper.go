@@ -5,19 +5,16 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client/election"
 	"github.com/quorumglass/quorumglass/internal/organiser/actions"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
-	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/organiser/store"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // Paper takes two steps, since the papers that are set aside must be taken out before any is opened.
@@ -72,15 +69,6 @@ func inWords(err error) error {
 	return err
 }
 
-// A Sender is a member who sent a paper, as they were at the close.
-type Sender struct {
-	Member
-	// Cell is that of their pass.
-	Cell uint32 `json:"cell,omitempty"`
-	// SetAside says why their paper must not be counted. Without it, they are struck off.
-	SetAside string `json:"set_aside,omitempty"`
-}
-
 // online refuses unless every ballot's voter is marked.
 func (s *PaperDesk) online() (election.Online, error) {
 	online := election.Online{}
@@ -100,26 +88,6 @@ func (s *PaperDesk) online() (election.Online, error) {
 	return online, nil
 }
 
-// membersAtClose gives a weight of 0 to those who were none.
-func (s *PaperDesk) membersAtClose() (members []Member, first roll.Columns, err error) {
-	p := s.rows[s.contests[0].Place]
-	if _, err := s.desk.electorate(p.Standing.Front); err != nil && !errors.Is(err, rollchange.Error{Obstacle: rollchange.ProxiesLapsed}) {
-		return nil, first, err
-	}
-	revision := election.RevisionAtClose(s.contests)
-	err = s.desk.db.Transact(func(tx *store.Tables) error {
-		p, err := tx.Polls.Get(p.ID)
-		if err == nil {
-			members, err = tx.History.MembersAt(p, revision)
-		}
-		return err
-	})
-	if err == nil {
-		first, err = s.desk.columnsOf(p.Standing.Front)
-	}
-	return members, first, err
-}
-
 // StrikeOff takes the whole list of those who sent a paper, in place of any earlier one. It changes no link.
 func (s *PaperDesk) StrikeOff(list []byte) error {
 	sheet, err := roll.Parse(list)
@@ -130,71 +98,35 @@ func (s *PaperDesk) StrikeOff(list []byte) error {
 	if err != nil {
 		return err
 	}
-	members, first, err := s.membersAtClose()
+	senders, err := s.sendersIn(sheet, online)
 	if err != nil {
 		return err
-	}
-	voters := make(roll.Roll, len(members))
-	for i, v := range members {
-		voters[i] = v.Voter
-	}
-	places, err := sheet.Pick(voters, first)
-	if err != nil {
-		return err
-	}
-	senders := make([]Sender, len(places))
-	for i, place := range places {
-		senders[i] = s.sort(members[place], online)
 	}
 	return s.keep(senders)
 }
 
-func (s *PaperDesk) sort(v Member, online election.Online) Sender {
-	v.Profile, v.Row = roll.Profile{}, 0
-	_, cell, hasCell := v.In(s.contests[0].Job.Spec())
-	sender := Sender{Member: v, Cell: cell}
-	switch {
-	case online[v.Serial]:
-		sender.SetAside = "voted online"
-	case v.Weight == 0 || !hasCell:
-		sender.SetAside = "was not a member at the close"
-	case len(s.election.For(cell)) == 0:
-		sender.SetAside = "may vote in no contest"
-	}
-	return sender
-}
-
-func struckAmong(senders []Sender) (struck []*api.Paper_Voter) {
-	for _, v := range senders {
-		if v.SetAside == "" {
-			struck = append(struck, &api.Paper_Voter{Serial: v.Serial, Cell: v.Cell, Weight: v.Weight})
-		}
-	}
-	slices.SortFunc(struck, func(a, b *api.Paper_Voter) int { return cmp.Compare(a.Serial, b.Serial) })
-	return struck
-}
-
 func (s *PaperDesk) keep(senders []Sender) error {
-	struck := struckAmong(senders)
+	struck := election.NewPaper(s.contests, struckAmong(senders))
 	file, err := json.Marshal(senders)
 	if err != nil {
 		return err
 	}
 	return s.desk.db.Change(s.holder, func(tx *store.Tables, p *Poll) error {
-		err := cmp.Or(tx.Files.Put(p.ID, store.SendersFile, file), tx.Files.PutStruckOff(p, struck))
+		p.Election.PaperOutdated = nil
+		err := cmp.Or(tx.Files.Put(p.ID, store.SendersFile, file), tx.Files.PutStruckOff(p, struck.StruckOff), noteOutdated(tx, p))
 		for _, row := range s.rows {
 			if row != nil {
-				err = cmp.Or(err, tx.Files.PutStruckOff(row, struck))
+				err = cmp.Or(err, tx.Files.PutStruckOff(row, records.StruckOffAtClose(struck, row.Job.GetId())))
 			}
 		}
-		what := fmt.Sprintf("struck off %d for paper ballots, and set aside %d", len(struck), len(senders)-len(struck))
+		what := fmt.Sprintf("struck off %d for paper ballots, and set aside %d", len(struck.StruckOff), len(senders)-len(struck.StruckOff))
 		return cmp.Or(err, s.desk.log(tx, p, what, actions.Counts{}, ""))
 	})
 }
 
-// senders returns nil if no list has been given.
-func (s *PaperDesk) senders() (senders []Sender, _ error) {
-	file, err := s.desk.db.Files.Get(s.holder, store.SendersFile)
+// savedSenders returns nil if no list has been given.
+func savedSenders(tx *store.Tables, holder string) (senders []Sender, _ error) {
+	file, err := tx.Files.Get(holder, store.SendersFile)
 	if err != nil || file == nil {
 		return nil, err
 	}
@@ -217,6 +149,8 @@ type PaperState struct {
 	HasList   bool     `json:"has_list"`
 	StruckOff int      `json:"struck_off"`
 	SetAside  []Sender `json:"set_aside"`
+	// Apart has those who are struck off, and whose papers count only as their Only says.
+	Apart []Sender `json:"apart,omitempty"`
 	// Counts has a form for each contest that takes paper, and Failed the titles of the others.
 	Counts []PaperCount `json:"counts"`
 	Failed []string     `json:"failed,omitempty"`
@@ -227,13 +161,15 @@ type PaperState struct {
 
 // State fills the forms in from any return that the desk has.
 func (s *PaperDesk) State() (PaperState, error) {
-	senders, err := s.senders()
+	senders, err := savedSenders(s.desk.db.Tables, s.holder)
 	file, signed, unread := s.desk.savedPaper(s.holder)
-	struck := struckAmong(senders)
-	state := PaperState{HasList: senders != nil, StruckOff: len(struck), SetAside: []Sender{}}
+	struck := election.NewPaper(s.contests, struckAmong(senders))
+	state := PaperState{HasList: senders != nil, StruckOff: len(struck.StruckOff), SetAside: []Sender{}}
 	for _, v := range senders {
 		if v.SetAside != "" {
 			state.SetAside = append(state.SetAside, v)
+		} else if v.Only != "" {
+			state.Apart = append(state.Apart, v)
 		}
 	}
 	for _, contest := range s.election.Contests {
@@ -241,22 +177,18 @@ func (s *PaperDesk) State() (PaperState, error) {
 			state.Failed = append(state.Failed, contest.Title)
 			continue
 		}
-		var earlier *api.Paper_Contest
-		if at := slices.IndexFunc(signed.GetContests(), func(c *api.Paper_Contest) bool { return c.Job == contest.Job.Id }); at >= 0 {
-			earlier = signed.Contests[at]
-		}
-		state.Counts = append(state.Counts, countOf(contest, struck, earlier))
+		state.Counts = append(state.Counts, countOf(contest, struck, records.PaperOf(signed, contest.Job.Id)))
 	}
 	if signed != nil {
-		state.Digest = fmt.Sprintf("%x", sha256.Sum256(file))
-		state.Outdated = !slices.EqualFunc(struck, signed.StruckOff, func(a, b *api.Paper_Voter) bool { return proto.Equal(a, b) })
+		state.Digest = digestOfReturn(file)
+		state.Outdated = !strikesOff(signed, senders)
 	}
 	return state, cmp.Or(err, unread)
 }
 
 // WriteSenders writes CSV for those who sort the envelopes, in the order of the list.
 func (s *PaperDesk) WriteSenders(w io.Writer) error {
-	senders, err := s.senders()
+	senders, err := savedSenders(s.desk.db.Tables, s.holder)
 	if senders == nil {
 		return cmp.Or(err, error(ErrNoList))
 	}
@@ -265,6 +197,8 @@ func (s *PaperDesk) WriteSenders(w io.Writer) error {
 		fate := "count"
 		if v.SetAside != "" {
 			fate = "set aside: " + v.SetAside
+		} else if v.Only != "" {
+			fate = "count only in " + v.Only
 		}
 		rows = append(rows, append(cellsOf(v.Member, decimals), fate))
 	}
@@ -273,7 +207,7 @@ func (s *PaperDesk) WriteSenders(w io.Writer) error {
 
 // Sign returns the file of a return, of those who are struck off and of a count for each contest that takes paper.
 func (s *PaperDesk) Sign(counts []PaperCount) ([]byte, error) {
-	senders, err := s.senders()
+	senders, err := savedSenders(s.desk.db.Tables, s.holder)
 	if senders == nil {
 		return nil, cmp.Or(err, error(ErrNoList))
 	}
@@ -281,17 +215,15 @@ func (s *PaperDesk) Sign(counts []PaperCount) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	paper := &api.Paper{StruckOff: struckAmong(senders)}
-	for _, contest := range s.contests {
+	paper := election.NewPaper(s.contests, struckAmong(senders))
+	for i, contest := range s.contests {
 		at := slices.IndexFunc(counts, func(c PaperCount) bool { return c.Contest == contest.Title })
 		if at < 0 {
 			return nil, problemf("There is no count of “%s”.", contest.Title)
 		}
-		part, err := counts[at].read(countOf(contest, paper.StruckOff, nil), contest.Job)
-		if err != nil {
+		if err := counts[at].readInto(paper.Contests[i], countOf(contest, paper, nil), contest.Job); err != nil {
 			return nil, problemf("“%s”: %v.", contest.Title, err)
 		}
-		paper.Contests = append(paper.Contests, part)
 	}
 	if len(counts) > len(s.contests) {
 		return nil, Problem("A contest is counted twice, or has no online result to which paper could be added.")

@@ -44,10 +44,10 @@ type PaperOption struct {
 }
 
 // countOf returns a contest's form. It has the figures of an earlier return, if that is not nil, and is otherwise to be filled in.
-func countOf(contest election.Contest, struck []*api.Paper_Voter, earlier *api.Paper_Contest) PaperCount {
+func countOf(contest election.Contest, struck *api.Paper, earlier *api.Paper_Contest) PaperCount {
 	spec := contest.Job.Spec()
 	decimals := count.Decimals(spec.WeightDecimals)
-	voters, weight := records.StruckOffIn(spec, struck)
+	voters, weight := records.StruckOffIn(contest.Job, struck)
 	figure := func(units uint64, decimals count.Decimals) string {
 		if earlier == nil {
 			return ""
@@ -59,7 +59,7 @@ func countOf(contest election.Contest, struck []*api.Paper_Voter, earlier *api.P
 		StruckOff: voters, StruckWeight: count.Format(weight, decimals), Few: voters > 0 && voters < spec.MinBallots,
 	}
 	weighsOtherThanOne := func(v *api.Paper_Voter) bool { return v.Weight != decimals.One() && records.InElectorate(spec, v.Cell) }
-	if !spec.Unweighted && slices.ContainsFunc(struck, weighsOtherThanOne) {
+	if !spec.Unweighted && slices.ContainsFunc(records.StruckOffAtClose(struck, contest.Job.Id), weighsOtherThanOne) {
 		c.Weight = new(figure(earlier.GetWeight(), decimals))
 	}
 	for i, q := range spec.Questions {
@@ -78,9 +78,9 @@ func countOf(contest election.Contest, struck []*api.Paper_Voter, earlier *api.P
 	return c
 }
 
-// read holds a count to its blank form, so that no total goes to another option, and none that was forgotten is taken for 0.
+// readInto holds a count to its blank form, so that no total goes to another option, and none that was forgotten is taken for 0.
 // Only a contest in which nobody is struck off may be left blank.
-func (c PaperCount) read(form PaperCount, job *api.Job) (*api.Paper_Contest, error) {
+func (c PaperCount) readInto(part *api.Paper_Contest, form PaperCount, job *api.Job) error {
 	decimals := count.Decimals(job.Spec().WeightDecimals)
 	var first error
 	figure := func(what string, typed *string, decimals count.Decimals) uint64 {
@@ -98,14 +98,14 @@ func (c PaperCount) read(form PaperCount, job *api.Job) (*api.Paper_Contest, err
 	}
 	papers := figure("the papers", &c.Papers, 0)
 	if papers > uint64(form.StruckOff) {
-		return nil, fmt.Errorf("it has %d papers, and only %d of its voters are struck off; count no paper that was set aside", papers, form.StruckOff)
+		return fmt.Errorf("it has %d papers, and only %d of its voters are struck off; count no paper that was set aside", papers, form.StruckOff)
 	}
-	part := &api.Paper_Contest{Job: job.Id, Digest: job.Requested.Digest, Ballots: uint32(papers), Weight: papers * decimals.One()}
+	part.Ballots, part.Weight = uint32(papers), papers*decimals.One()
 	if form.Weight != nil || c.Weight != nil {
 		part.Weight = figure("their weight", c.Weight, decimals)
 	}
 	if !slices.EqualFunc(c.Questions, form.Questions, PaperQuestion.isLike) {
-		return nil, errors.New("its questions and options must be those of the ballot, in their order")
+		return errors.New("its questions and options must be those of the ballot, in their order")
 	}
 	for i, q := range c.Questions {
 		totals := new(api.Paper_Totals)
@@ -117,7 +117,7 @@ func (c PaperCount) read(form PaperCount, job *api.Job) (*api.Paper_Contest, err
 		}
 		part.Questions = append(part.Questions, totals)
 	}
-	return part, first
+	return first
 }
 
 func (q PaperQuestion) isLike(form PaperQuestion) bool {

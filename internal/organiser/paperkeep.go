@@ -3,8 +3,6 @@ package organiser
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"fmt"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client/election"
@@ -31,7 +29,7 @@ func (d *Desk) PaperReturn(id string) ([]byte, *api.Paper, error) {
 	if err == nil && file == nil {
 		err = Problem("This election takes paper, and that has not been added yet. Add it under “Paper”, even if none came.")
 	}
-	return file, paper, err
+	return file, paper, cmp.Or(err, d.checkPaperCurrent(id))
 }
 
 // AddPaper signs a return, in place of any earlier one, and saves every result again with it.
@@ -57,13 +55,13 @@ func (d *Desk) AddPaper(ctx context.Context, id string, counts []PaperCount) err
 		return err
 	}
 	return d.db.Change(id, func(tx *store.Tables, p *Poll) error {
-		digest := fmt.Sprintf("%x", sha256.Sum256(file))
+		digest := digestOfReturn(file)
 		if p.Election.Paper != "" && p.Election.Paper != digest {
 			p.Notice = "The paper count has changed, and so have the report and the certificate. Replace any copies that you have published."
 		}
-		p.HasResult, p.Election.Rendered, p.Election.Paper = true, rendered, digest
+		p.HasResult, p.Election.Rendered, p.Election.Paper, p.Election.PaperOutdated = true, rendered, digest, nil
 		what := "signed the count of paper ballots, whose SHA-256 is " + digest
-		return cmp.Or(tx.Files.PutResult(id, paperForm, file), forms.put(tx), d.log(tx, p, what, actions.Counts{}, ""))
+		return cmp.Or(tx.Files.PutResult(id, paperForm, file), noteOutdated(tx, p), forms.put(tx), d.log(tx, p, what, actions.Counts{}, ""))
 	})
 }
 
@@ -84,12 +82,8 @@ func (d *Desk) checkedPaper(id string) ([]byte, *api.Paper, error) {
 	}
 	file, paper, err := d.PaperReturn(id)
 	online, unread := s.online()
-	state, unlisted := s.State()
-	if err := cmp.Or(err, unread, unlisted); err != nil {
+	if err := cmp.Or(err, unread); err != nil {
 		return nil, nil, err
-	}
-	if state.Outdated {
-		return nil, nil, Problem("The list of those who sent a paper has changed since its count was signed. Sign the count again, under “Paper”.")
 	}
 	return file, paper, inWords(s.election.CheckPaper(paper, online))
 }

@@ -127,13 +127,16 @@ func (r *Register) locate(config RegisterConfig) error {
 	return nil
 }
 
+// changingLock follows the name of a standing roll's register, in that of the lock by which commands take turns at it.
+const changingLock = ".changing"
+
 func (r *Register) openDesk(ctx context.Context, config Config) (*Desk, error) {
 	if config.Mail != nil {
 		return Open(config)
 	}
 	turn := r.File
 	if r.isStanding() { // whose file is the store, and the lock of that is the mail's
-		turn += ".changing"
+		turn += changingLock
 	}
 	leave, err := lockfile.Lock(ctx, turn)
 	if err != nil {

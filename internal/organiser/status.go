@@ -41,6 +41,8 @@ type Status struct {
 	// TakesPaper says that its turnout is only the online one, and HasPaper that paper ballots have been added to an election's results.
 	TakesPaper bool `json:"takes_paper,omitempty"`
 	HasPaper   bool `json:"has_paper,omitempty"`
+	// PaperOutdated says that paper was added, and that its list has changed since. There is then no result until it is signed again.
+	PaperOutdated bool `json:"paper_outdated,omitempty"`
 	// Resaving says that the archive lacks the release, and will soon have it.
 	Resaving bool `json:"resaving,omitempty"`
 	// Page is the public page, for sharing.
@@ -110,7 +112,8 @@ func summaryOf(p *Poll) Status {
 		OpensMs: spec.GetOpensMs(), Moves: organising.Moves(job), NewsMs: newsMs(p), Locked: p.IsLocked(), Resaving: archiveAwaitsRelease(p),
 		MarkedAside: p.MarkedAside,
 	}
-	s.TakesPaper, s.HasPaper = spec.GetPaper(), p.Election.Paper != ""
+	s.TakesPaper, s.HasPaper = spec.GetPaper(), p.Election.Paper != "" && !p.Election.HasOutdatedPaper()
+	s.PaperOutdated = p.Election.HasOutdatedPaper()
 	s.Quorum, s.MaySetAside, s.SetAside = quorumOf(p), spec.GetMaySetAside(), job.WasSetAside()
 	if s.SetAside {
 		s.Failure = "You set it aside, so its votes were never opened and nothing is decided."

@@ -42,6 +42,9 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A leaver's paper was counted as their namesake's](paper-went-to-a-namesake.md)
 - [A cancelled poll's retention broke a live election](cancelled-poll-broke-a-live-election.md)
 - [A restored draft of an election was paid for again](restored-election-was-paid-again.md)
+- [Paper went by another contest's close](paper-went-by-the-first-close.md)
+- [Results and certificates went by an outdated paper count](outdated-return-was-certified.md)
+- [Audits of paper passed vacant numbers, faulted an honest contest, and differed](audits-of-paper-were-too-lax-and-too-strict.md)
 - [A lost keys folder was written again with no warning](lost-keys-folder-mended-in-silence.md)
 - [A snapshot that nobody declares is not counted as a lost disk](undeclared-snapshot.md)
 - [Voters who came in a handover's pause got no ticket](handover-stops-tickets.md)

@@ -121,7 +121,18 @@ func TestASecretaryAddsPaperBallots(t *testing.T) {
 	o.upload("senders", file("more.csv", "email", 2, 5+papers, member))
 	o.await("#paper-state", "Out of date")
 	o.click("#tab-result")
-	o.opened("#certificate").await("body", "has changed since its count was signed")
+	o.await("main", "The paper count is out of date")
+	o.await("#outcomes", "None until the paper count is signed again")
+	if text := o.text("main"); strings.Contains(text, "Elected") || strings.Contains(text, "Printable report") || strings.Contains(text, "struck off voted online") {
+		t.Errorf("the outdated count is still in use:\n%s", text)
+	}
+	for _, opened := range []*tab{report, certificate} {
+		opened.do(chromedp.Reload())
+		opened.await("body", "has changed since its count was signed")
+	}
+	o.click("#outcomes a")
+	o.await("main", "has changed since its count was signed")
+	o.click("#to-election")
 	o.click("#tab-voters")
 	o.await("main", "On paper")
 	o.click("#tab-log")

@@ -152,8 +152,14 @@ export interface StandingRoll {
   /**
    * Takes the places of those who sent a paper, once every contest has ended and before any paper is opened.
    * Whoever voted online in any contest, or was no member at the close, is to be set aside. It changes nothing.
+   * If one of them joined or left between two contests' closes, the reason is NotAllowed: use `sortPaperByContest`.
    */
   sortPaper(election: number, senders: number[], options?: Retrying): Promise<{ struckOff: number[]; setAside: number[] }>;
+  /**
+   * Is `sortPaper` for an election whose roll changed between its closes. It gives, by place, the polls in which each paper counts.
+   * Those places are to be struck off, and the other senders set aside.
+   */
+  sortPaperByContest(election: number, senders: number[], lists: Pick<Paper, "voters" | "votersAt">, options?: Retrying): Promise<Map<number, number[]>>;
   /**
    * Returns the text of paper.json, for Election.withPaper and for audits. The network is not told, so publish it with the result.
    * It refuses a member who is to be set aside, and totals that those who are struck off could not have given.
@@ -164,6 +170,8 @@ export interface StandingRoll {
 export interface Paper {
   /** The whole list, with the weights and groups of the close. */
   voters: Terms[];
+  /** By poll, the list as it was at that contest's close, if a weight or a group was changed between the closes. */
+  votersAt?: Record<number, Terms[]>;
   struckOff: number[];
   /** By the number of each poll that has a result. One that has failed can have no paper. */
   counts: Record<number, PaperCount>;

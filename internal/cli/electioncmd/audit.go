@@ -112,6 +112,9 @@ It exits with 0 if all holds, 6 if it finds a fault, and 4 if it lacks something
 		if err != nil {
 			return err
 		}
+		if err := paper.checkCurrent(ctx, s, reports[0].Job.Spec().GetRoll()); err != nil {
+			return err
+		}
 		v, failure := judge(reports, quick, paper.Paper, live)
 		return cmp.Or(s.Print(v), failure)
 	})
@@ -189,11 +192,11 @@ func judge(reports []*audit.Report, quick bool, paper *api.Paper, live *election
 	find := func(err error) {
 		v.Findings, faults = append(v.Findings, display.Plain(err.Error())), append(faults, command.CheckError{Err: err})
 	}
-	counted := map[uint64][]uint32{}
+	counted, vacant := map[uint64][]uint32{}, map[uint64][]uint32{}
 	for _, report := range reports {
 		id := report.Job.GetId()
 		shown := *report
-		counted[id], shown.Counted = report.Counted, nil
+		counted[id], vacant[id], shown.Counted = report.Counted, report.Vacant, nil
 		v.Contests, v.Established = append(v.Contests, auditcmd.View(&shown, quick)), v.Established && report.Established
 		switch err := auditcmd.Failure(report); {
 		case command.Is[command.CheckError](err):
@@ -234,7 +237,7 @@ func judge(reports []*audit.Report, quick bool, paper *api.Paper, live *election
 			for _, serials := range counted {
 				online.Add(serials)
 			}
-			if err := e.CheckPaper(paper, online); err != nil {
+			if err := cmp.Or(e.CheckPaper(paper, online), e.CheckStruckWereMembers(paper, vacant)); err != nil {
 				find(fmt.Errorf("%s: %w", audit.WrongPaper, err))
 			}
 			v.Paper = "checked"

@@ -64,6 +64,9 @@ The roll's digest and the results are read from the network, and must match the 
 		if err != nil {
 			return err
 		}
+		if err := paper.checkCurrent(ctx, s, reports[0].Job.Spec().GetRoll()); err != nil {
+			return err
+		}
 		takesPaper := slices.ContainsFunc(reports, func(r *audit.Report) bool { return r.Job.Spec().GetPaper() })
 		if (takesPaper && paper.Paper == nil) || (isOnePoll && paper.Paper != nil) {
 			return command.WithHint(command.Usagef("where paper is taken, a certificate needs the whole election's folder, and its return of paper ballots"),

@@ -52,7 +52,8 @@ before any paper is opened. Whoever voted online in any contest, or had a proxy 
 named, and their paper must be set aside. No link changes.
 
 The list is CSV or a workbook, with the roll's heading for member numbers, addresses or
-names; or it has one of those on each line. It takes the place of any earlier list.
+names; or it has one of those on each line. It takes the place of any earlier list,
+and a return that was signed for another list is renamed, as out of date.
 
 It writes two files here: each sender's fate and weight, and a form for "election paper".`,
 	}, func(r run, file string, desk *organiser.PaperDesk) error {
@@ -65,6 +66,9 @@ It writes two files here: each sender's fate and weight, and a form for "electio
 		}
 		v := struckView{ElectionName: resultview.NameOf(r.Election)}
 		v.Senders, v.Form = fmt.Sprintf("paper-%d-senders.csv", v.Number), fmt.Sprintf("paper-%d-count.yaml", v.Number)
+		if v.Retired, err = retireOutdated(desk, defaultReturn(v.Number)); err != nil {
+			return err
+		}
 		var senders, form bytes.Buffer
 		if v.PaperState, err = desk.State(); err != nil {
 			return err
@@ -87,7 +91,8 @@ type struckView struct {
 	Senders string `json:"senders"`
 	Form    string `json:"form"`
 	// FormKept says that it was there already, and may have figures.
-	FormKept bool `json:"form_kept,omitempty"`
+	FormKept bool    `json:"form_kept,omitempty"`
+	Retired  retired `json:"outdated_returns,omitempty"`
 }
 
 func (v struckView) WriteText(w io.Writer) {
@@ -112,6 +117,13 @@ func (v struckView) WriteText(w io.Writer) {
 	for _, sender := range v.SetAside {
 		fmt.Fprintf(w, "  %s %s\n", display.Plain(sender.Label()), sender.SetAside)
 	}
+	if len(v.Apart) > 0 {
+		fmt.Fprintf(w, "\nThe roll changed between the contests' closes. Open %s apart from the rest, and cross out the other contests:\n", display.Count(len(v.Apart), "paper"))
+	}
+	for _, sender := range v.Apart {
+		fmt.Fprintf(w, "  %s counts only in %s\n", display.Plain(sender.Label()), display.Plain(sender.Only))
+	}
+	v.Retired.writeText(w)
 	fmt.Fprintf(w, "\n%s has every sender. Count the papers of those who are struck off, and fill in %s", v.Senders, v.Form)
 	if v.FormKept {
 		fmt.Fprint(w, ", which was left as it was")
@@ -129,7 +141,7 @@ the members who are struck off could not have given.
 
 The signed return goes beside the archives, where "election audit" and "election
 certificate" find it. It names no member, but has their voter numbers. The network is
-not told, so publish it with the result.`,
+not told, so publish it with the result. An earlier return is renamed, as out of date.`,
 	}
 	cmd.Flags().StringVarP(&path, "output", "o", "", "the new `file` (default election-N/"+election.PaperFile+")")
 	return onPaper(cmd, func(r run, file string, desk *organiser.PaperDesk) error {
@@ -142,7 +154,20 @@ not told, so publish it with the result.`,
 			return err
 		}
 		v := signedView{ElectionName: resultview.NameOf(r.Election)}
-		v.File = cmp.Or(path, filepath.Join(fmt.Sprint("election-", v.Number), election.PaperFile))
+		v.File = cmp.Or(path, defaultReturn(v.Number))
+		last, err := desk.SignedPath()
+		if err == nil {
+			err = checkReplaceable(v.File)
+		}
+		if err == nil { // before any file is changed, so that no crash leaves an earlier return in force beside this one
+			err = desk.NoteSigned(signed, v.File)
+		}
+		if err == nil {
+			v.Retired, err = retireOutdated(desk, last, defaultReturn(v.Number))
+		}
+		if err != nil {
+			return err
+		}
 		if there, _ := os.ReadFile(v.File); !bytes.Equal(there, signed) {
 			err = cmp.Or(durable.MkdirAll(filepath.Dir(v.File)), command.ExplainExisting(durable.CreateFile(v.File, signed, 0o644), v.File))
 		}
@@ -155,10 +180,12 @@ not told, so publish it with the result.`,
 
 type signedView struct {
 	resultview.ElectionName
-	File string `json:"file"`
+	File    string  `json:"file"`
+	Retired retired `json:"outdated_returns,omitempty"`
 }
 
 func (v signedView) WriteText(w io.Writer) {
+	v.Retired.writeText(w)
 	fmt.Fprintf(w, "Signed %s. For the winners: quorumglass election results %d --paper %[1]s\n", v.File, v.Number)
 }
 
@@ -168,6 +195,7 @@ const paperHelp = "the signed `file` of paper ballots, from \"election paper\""
 type paperReturn struct {
 	*api.Paper
 	file []byte
+	path string
 }
 
 // loadPaper looks in a folder of archives, if no path is given.
@@ -175,7 +203,7 @@ func loadPaper(path, folder string) (r paperReturn, err error) {
 	if beside := filepath.Join(folder, election.PaperFile); path == "" && folder != "" && command.CheckAbsent(beside) != nil {
 		path = beside
 	}
-	if path != "" {
+	if r.path = path; path != "" {
 		r.file, r.Paper, err = command.LoadPaper(path)
 	}
 	return r, err
@@ -183,6 +211,9 @@ func loadPaper(path, folder string) (r paperReturn, err error) {
 
 // check holds it against the network's rows.
 func (p paperReturn) check(ctx context.Context, r run) error {
+	if err := p.checkCurrent(ctx, r.Session, r.Roll); err != nil {
+		return err
+	}
 	online, err := r.ReadOnline(ctx, r.client)
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package console
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -89,7 +90,10 @@ func linesOf(d *organiser.Desk, contests []organiser.ContestStatus) ([]resultvie
 			line.Outcome = []string{"No result. " + contest.Failure}
 		case contest.HasResult:
 			saved, err := d.Result(contest.ID, resultview.CertifiedForm)
-			if err != nil {
+			if errors.Is(err, organiser.ErrListChanged) {
+				line.Outcome = []string{"None until the paper count is signed again."}
+				continue
+			} else if err != nil {
 				return nil, organiser.Problem("This result was saved before there were certificates. Save its archive, and give that to “quorumglass election certificate”.")
 			}
 			line.For = ""

@@ -69,13 +69,14 @@ func paperState(r call) (any, error) {
 	}
 	version, unread := desk.Version() // first, so that a change meanwhile stops a save
 	state, err := desk.State()
-	all := len(state.SetAside)
-	state.SetAside = state.SetAside[:min(all, mostShown)]
+	all, allApart := len(state.SetAside), len(state.Apart)
+	state.SetAside, state.Apart = state.SetAside[:min(all, mostShown)], state.Apart[:min(allApart, mostShown)]
 	return struct {
 		organiser.PaperState
 		AllSetAside int    `json:"all_set_aside"`
+		AllApart    int    `json:"all_apart"`
 		Version     string `json:"version"`
-	}{state, all, version}, cmp.Or(err, unread)
+	}{state, all, allApart, version}, cmp.Or(err, unread)
 }
 
 // strikeOff answers with the faults of the list, so that all can be mended at once.

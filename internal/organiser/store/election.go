@@ -24,7 +24,12 @@ type Election struct {
 	Rendered string `json:"rendered,omitempty"`
 	// Paper is the SHA-256 of the return of paper ballots that its saved results have, if any.
 	Paper string `json:"paper,omitempty"`
+	// PaperOutdated says whether the list of senders has changed since. It is nil until they have been compared.
+	PaperOutdated *bool `json:"paper_outdated,omitempty"`
 }
+
+// HasOutdatedPaper reports whether its saved results are known to have a return that no longer holds.
+func (e Election) HasOutdatedPaper() bool { return e.PaperOutdated != nil && *e.PaperOutdated }
 
 // LaunchFile is an election's journal of payments.
 const LaunchFile = "launch"

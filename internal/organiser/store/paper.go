@@ -13,6 +13,9 @@ import (
 // SendersFile has those who sent an election a paper ballot. Each of its rows has a struckFile too, so that a list of voters need not read that.
 const SendersFile, struckFile = "senders", "struck"
 
+// SignedFile is beside a register's SendersFile, and says which return was signed last.
+const SignedFile = "signed"
+
 // PutStruckOff keeps the voter numbers of those whom a poll admits.
 func (t Files) PutStruckOff(p *Poll, struck []*api.Paper_Voter) error {
 	var serials []uint32

@@ -2,6 +2,7 @@ package records
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"math"
@@ -34,25 +35,27 @@ func SignPaper(registrar ed25519.PrivateKey, paper *api.Paper) {
 	paper.Signature = ed25519.Sign(registrar, paperMessage(paper))
 }
 
-// CheckPaper returns a complete job's part of a return, having checked that its registrar signed it, that nobody who is
-// struck off has a row in the job, and that the totals are no more than those voters could have given.
+// CheckPaper returns a job's part of a return, having checked that its registrar signed it, that nobody who is struck off
+// has a row in the job, and that the totals are no more than those voters could have given. A job that failed must have no part.
 func CheckPaper(job *api.Job, paper *api.Paper, hasVoted func(serial uint32) bool) (*api.Paper_Contest, error) {
-	spec := job.Spec()
-	at := slices.IndexFunc(paper.GetContests(), func(c *api.Paper_Contest) bool { return c.GetJob() == job.GetId() })
+	spec, contest, isComplete := job.Spec(), PaperOf(paper, job.GetId()), job.GetStage() == api.Stage_STAGE_COMPLETE
 	switch {
 	case !(signature.Claim{Key: spec.GetRegistrar(), Message: paperMessage(paper), Signature: paper.GetSignature()}).Holds():
 		return nil, api.Refuse(api.Reason_REASON_BAD_SIGNATURE, "the registrar of poll %d did not sign this return of paper ballots", job.GetId())
-	case at < 0 || !bytes.Equal(paper.Contests[at].Digest, job.Requested.Digest):
+	case isComplete && (contest == nil || !bytes.Equal(contest.Digest, job.Requested.Digest)):
 		return nil, api.Refuse(api.Reason_REASON_NOT_FOUND, "the return has no paper ballots of poll %d", job.Id)
-	case !risesBy(paper.Contests, (*api.Paper_Contest).GetJob) || !risesBy(paper.StruckOff, (*api.Paper_Voter).GetSerial):
+	case !risesBy(paper.Contests, (*api.Paper_Contest).GetJob) || !risesBy(paper.StruckOff, (*api.Paper_Voter).GetSerial) || !risesBy(contest.GetAtClose(), (*api.Paper_Voter).GetSerial):
 		return nil, invalid("the return has a poll or a voter twice, or out of order")
-	case job.Stage != api.Stage_STAGE_COMPLETE || !spec.GetPaper():
+	case (!isComplete && contest != nil) || !spec.GetPaper():
 		return nil, invalid("paper can be added only to a complete poll that was launched to take it")
 	}
-	if err := checkStruckOff(job, paper.StruckOff, hasVoted); err != nil {
+	if err := checkStruckOff(job, paper.StruckOff, hasVoted); err != nil || !isComplete {
 		return nil, err
 	}
-	weights, contest := weightsIn(spec, paper.StruckOff), paper.Contests[at]
+	if err := checkMembers(job, paper); err != nil {
+		return nil, err
+	}
+	weights := weightsIn(spec, StruckOffAtClose(paper, job.Id))
 	voters, weight := uint32(len(weights)), count.Format(contest.Weight, count.Decimals(spec.WeightDecimals))
 	switch online := job.Final.GetTurnout().GetBallots(); {
 	case voters > job.Voters()-min(online, job.Voters()):
@@ -77,8 +80,8 @@ func CheckPaper(job *api.Job, paper *api.Paper, hasVoted func(serial uint32) boo
 func checkStruckOff(job *api.Job, all []*api.Paper_Voter, hasVoted func(serial uint32) bool) error {
 	for _, voter := range all {
 		switch {
-		case voter.GetSerial() >= job.RollSize() || voter.GetWeight() == 0:
-			return invalid("voter number %d is struck off, and is not on the roll or has no weight", voter.GetSerial())
+		case voter.GetWeight() == 0:
+			return invalid("voter number %d is struck off, and has no weight", voter.GetSerial())
 		case hasVoted(voter.Serial):
 			return api.Refuse(api.Reason_REASON_ALREADY_VOTED, "voter number %d is struck off, and voted online in poll %d", voter.Serial, job.Id)
 		}
@@ -86,9 +89,50 @@ func checkStruckOff(job *api.Job, all []*api.Paper_Voter, hasVoted func(serial u
 	return nil
 }
 
-// StruckOffIn adds up those whom a poll admits.
-func StruckOffIn(spec *api.JobSpec, all []*api.Paper_Voter) (voters uint32, weight uint64) {
-	weights := weightsIn(spec, all)
+func checkMembers(job *api.Job, paper *api.Paper) error {
+	for _, voter := range PaperOf(paper, job.Id).AtClose {
+		if _, isStruck := findVoter(paper.StruckOff, voter.GetSerial()); !isStruck {
+			return invalid("poll %d has voter number %d, who is not struck off", job.Id, voter.GetSerial())
+		}
+	}
+	cells := Breakdowns(job.Spec().GetBreakdowns())
+	for _, voter := range StruckOffAtClose(paper, job.Id) {
+		if voter.Serial >= job.RollSize() || cells.CheckCell(voter.Cell) != nil {
+			return invalid("voter number %d is struck off, and they or their groups are not on the roll", voter.Serial)
+		}
+	}
+	return nil
+}
+
+// PaperOf returns a poll's part of a return, or nil.
+func PaperOf(paper *api.Paper, poll uint64) *api.Paper_Contest {
+	if at := slices.IndexFunc(paper.GetContests(), func(c *api.Paper_Contest) bool { return c.GetJob() == poll }); at >= 0 {
+		return paper.Contests[at]
+	}
+	return nil
+}
+
+// StruckOffAtClose returns those who were members at a poll's close, with the cells and weights that they had then.
+func StruckOffAtClose(paper *api.Paper, poll uint64) (members []*api.Paper_Voter) {
+	otherwise := PaperOf(paper, poll).GetAtClose()
+	for _, voter := range paper.GetStruckOff() {
+		if at, differs := findVoter(otherwise, voter.GetSerial()); differs {
+			voter = otherwise[at]
+		}
+		if voter.GetWeight() > 0 {
+			members = append(members, voter)
+		}
+	}
+	return members
+}
+
+func findVoter(rising []*api.Paper_Voter, serial uint32) (int, bool) {
+	return slices.BinarySearchFunc(rising, serial, func(voter *api.Paper_Voter, serial uint32) int { return cmp.Compare(voter.GetSerial(), serial) })
+}
+
+// StruckOffIn adds up those whom a poll admitted at its close.
+func StruckOffIn(job *api.Job, paper *api.Paper) (voters uint32, weight uint64) {
+	weights := weightsIn(job.Spec(), StruckOffAtClose(paper, job.GetId()))
 	return uint32(len(weights)), sumOf(weights)
 }
 

@@ -54,9 +54,9 @@ export async function firstRollFrom(call, evidence, id) {
 
 /**
  * Adds the changes that one gateway shows. It could hide the last few, but the ledger refuses a write that follows an old revision.
- * @type {(call: Call, evidence: Evidence, known: Roll) => Promise<Roll>}
+ * @type {(call: Call, evidence: Evidence, known: Roll, upTo?: number) => Promise<Roll>} with upTo, it gives just that revision
  */
-export async function laterRollFrom(call, evidence, known) {
+export async function laterRollFrom(call, evidence, known, upTo) {
   const roll = copyOf(known);
   /** @param {Record<string, any>} event */
   const apply = ({ rollChanged: { roll: id, revision, size = 0, listDigest, generations = [], proxiesEndMs } }) => {
@@ -66,8 +66,8 @@ export async function laterRollFrom(call, evidence, known) {
   for (;;) {
     const afterRevision = roll.revision;
     const answer = await call("GetRoll", { id: roll.id, afterRevision });
-    checked(() => evidence.eras.events(answer.proof).slice(1).forEach(apply));
-    if (!(roll.revision < Number(answer.roll?.revision))) return roll;
+    checked(() => evidence.eras.events(answer.proof).slice(1, upTo === undefined ? undefined : 1 + upTo - afterRevision).forEach(apply));
+    if (!(roll.revision < (upTo ?? Number(answer.roll?.revision)))) return roll;
     if (roll.revision === afterRevision) throw new Refusal("Unavailable", `it does not yet prove the last change to roll ${roll.id}`);
   }
 }

@@ -8,13 +8,14 @@ import { unitsOf } from "../numbers.js";
 import { meetsLimits, questionsOf, rollSizeOf } from "../records.js";
 import { checked, Refusal } from "../refusal.js";
 import { resultOf } from "../result.js";
+import { strike } from "./sender.js";
 
 /** @import { Result, Retrying } from "../quorumglass.js" */
 /** @import { Writer } from "./writer.js" */
 /**
  * @typedef {any} Job a poll's proved record
- * @typedef {{serial?: number, cell?: number, weight: string}} Voter
- * @typedef {{job: string, digest: string, ballots?: number, weight?: string, questions: {options: string[], blank?: string}[]}} Part
+ * @typedef {{serial?: number, cell?: number, weight?: string}} Voter
+ * @typedef {{job: string, digest: string, ballots?: number, weight?: string, questions: {options: string[], blank?: string}[], atClose?: Voter[]}} Part
  * @typedef {{struckOff?: Voter[], contests: Part[], signature?: string}} Paper in the shape of the API's JSON
  * @typedef {{contests: Job[], online: Set<number>}} Ended has the contests that take paper, and who voted online in any
  */
@@ -63,6 +64,15 @@ function messageOf({ struckOff = [], contests }) {
   return concat(utf8("quorumglass/v3/paper\n"), ...voters, encode("Paper", { contests }));
 }
 
+/** Those who were members at a contest's close, as they were then. @type {(struckOff: Voter[], part: Part) => Voter[]} */
+function membersAtClose(struckOff, { atClose = [] }) {
+  const otherwise = new Map(atClose.map((voter) => [voter.serial ?? 0, voter]));
+  return struckOff.map((voter) => otherwise.get(voter.serial ?? 0) ?? voter).filter(({ weight }) => Number(weight) > 0);
+}
+
+/** @param {Voter[]} voters */
+const areInOrder = (voters) => voters.every(({ serial = 0 }, i) => i === 0 || serial > (voters[i - 1].serial ?? 0));
+
 /** The rising weights of those whom a poll admits. @type {(job: Job, struckOff: Voter[]) => number[]} */
 function weightsIn({ requested: { spec } }, struckOff) {
   return struckOff.filter(({ cell = 0 }) => meetsLimits(spec.electorate?.limits, spec.breakdowns, cell))
@@ -70,9 +80,13 @@ function weightsIn({ requested: { spec } }, struckOff) {
 }
 
 /** Says what is wrong with a poll's part, if anything. @type {(job: Job, part: Part, struckOff: Voter[]) => string | undefined} */
-function faultOf(job, { ballots = 0, weight = "0", questions: totals }, struckOff) {
-  const [weights, questions, cast] = [weightsIn(job, struckOff), questionsOf(job.requested.spec), BigInt(weight)];
-  if (struckOff.some(({ serial = 0, weight }) => serial >= job.final.roll.size || !(Number(weight) > 0))) return "one who is struck off is not on the roll";
+function faultOf(job, part, struckOff) {
+  const [{ ballots = 0, weight = "0", questions: totals, atClose = [] }, members] = [part, membersAtClose(struckOff, part)];
+  const [weights, questions, cast] = [weightsIn(job, members), questionsOf(job.requested.spec), BigInt(weight)];
+  const cells = (job.requested.spec.breakdowns ?? []).reduce((/** @type {number} */ cells, /** @type {{groups: string[]}} */ { groups }) => cells * groups.length, 1);
+  const struck = new Set(struckOff.map(({ serial = 0 }) => serial));
+  if (!areInOrder(atClose) || atClose.some(({ serial = 0 }) => !struck.has(serial))) return "it has a voter twice, out of order, or not struck off";
+  if (struckOff.some(({ weight }) => !(Number(weight) > 0)) || members.some(({ serial = 0, cell = 0 }) => serial >= job.final.roll.size || cell >= cells)) return "one who is struck off is not on the roll";
   if (weights.length > rollSizeOf(job) - job.final.turnout.ballots) return "more are struck off than it has voters left";
   if (ballots > weights.length) return `it has ${ballots} papers, and only ${weights.length} of its voters are struck off`;
   const [least, most] = [sum(weights.slice(0, ballots)), sum(weights.slice(weights.length - ballots))];
@@ -93,7 +107,7 @@ export function checkPaper(paper, { contests, online }) {
   const both = struckOff.find(({ serial = 0 }) => online.has(serial));
   if (!isSignedBy(fromHex(contests[0].requested.spec.registrar), message, fromBase64(paper.signature))) throw new Refusal("BadSignature", "the election's registrar did not sign this return of paper ballots");
   if (both) throw new Refusal("AlreadyVoted", `voter number ${both.serial ?? 0} is struck off, and voted online`);
-  if (struckOff.some(({ serial = 0 }, i) => i > 0 && serial <= (struckOff[i - 1].serial ?? 0))) throw new Refusal("InvalidJob", "the return has a voter twice, or out of order");
+  if (!areInOrder(struckOff)) throw new Refusal("InvalidJob", "the return has a voter twice, or out of order");
   const isOf = (/** @type {Job} */ { id, requested }, /** @type {number} */ i) => requested.spec.paper && Number(paper.contests[i].job) === Number(id) && paper.contests[i].digest === requested.digest;
   if (paper.contests.length !== contests.length || !contests.every(isOf)) throw new Refusal("NotFound", "the return is not of just those contests of this election that have a result");
   for (const [i, job] of contests.entries()) {
@@ -104,21 +118,22 @@ export function checkPaper(paper, { contests, online }) {
 
 /**
  * Returns the text of a return that checkPaper passes.
- * @type {(registrar: Uint8Array, struckOff: Voter[], counts: Record<number, import("../organiser.js").PaperCount>, ended: Ended) => string}
+ * @type {(registrar: Uint8Array, senders: import("./sender.js").Sender[], counts: Record<number, import("../organiser.js").PaperCount>, ended: Ended) => string}
  */
-export function signPaper(registrar, struckOff, counts, ended) {
+export function signPaper(registrar, senders, counts, ended) {
+  const { struckOff, atClose } = strike(senders, ended.contests);
   const whole = (/** @type {number} */ n) => {
     if (!(Number.isSafeInteger(n) && n >= 0)) throw new RangeError(`${n} is not a count of papers, or of their weight`);
     return String(n);
   };
-  const contests = ended.contests.map(({ id, requested }) => {
+  const contests = ended.contests.map(({ id, requested }, i) => {
     if (!counts[id]) throw new RangeError(`there is no count of "${requested.spec.title}", which is poll ${id}`);
     const { papers, weight = papers, questions } = counts[id];
     const totals = questions.map(({ options, blank = 0 }) => ({ options: options.map(whole), blank: whole(blank) }));
-    return { job: String(id), digest: requested.digest, ballots: Number(whole(papers)), weight: whole(weight), questions: totals };
+    return { job: String(id), digest: requested.digest, ballots: Number(whole(papers)), weight: whole(weight), questions: totals, ...(atClose[i].length > 0 && { atClose: atClose[i] }) };
   });
   if (Object.keys(counts).length > contests.length) throw new RangeError("a count is of a poll that has no result, or is not of this election");
-  const unsigned = { struckOff: struckOff.toSorted((a, b) => (a.serial ?? 0) - (b.serial ?? 0)), contests };
+  const unsigned = { struckOff, contests };
   const paper = { ...unsigned, signature: toBase64(sign(messageOf(unsigned), registrar)) };
   checkPaper(paper, ended);
   // As the API spells it, which is with no field that is zero or empty.
@@ -142,7 +157,7 @@ export async function withPaper(job, online, { struckOff = [], contests }) {
   const whole = {
     ...online, ...partOf(combined), ...(spec.quorum && { quorum: combined.quorum, quorum_met: combined.quorum_met }),
     online: { ...partOf(online), proved: true },
-    paper: { ...partOf(await read(onPaper, cast, true)), struck_off: weightsIn(job, struckOff).length, proved: false },
+    paper: { ...partOf(await read(onPaper, cast, true)), struck_off: weightsIn(job, membersAtClose(struckOff, part)).length, proved: false },
     trusted: [...online.trusted, "that the paper ballots gave these totals, which is the registrar's signed word"],
   };
   delete whole.online_only;

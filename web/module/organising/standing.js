@@ -16,6 +16,7 @@ import { placesOf } from "./members.js";
 import { endedOf, signPaper } from "./paper.js";
 import { withdrawn } from "./rollbook.js";
 import { fits, minBallotsOf, standingSpareOf } from "./room.js";
+import { checkOnceEach, countsIn, isMember, missedEveryClose, notAMember, rollsAtClose } from "./sender.js";
 import { checkCrowds, hasWeights, linksOf, sizeOf } from "./voters.js";
 
 /** @import { Retrying } from "../quorumglass.js" */
@@ -278,35 +279,57 @@ export class StandingRoll {
     const records = (await findElection(this.#desk.writer, election, options))?.records;
     if (Number(records?.find(Boolean)?.requested.spec.roll) !== this.id) throw new Refusal("NotFound", `poll ${election} is not part of an election of this roll`);
     const ended = await endedOf(this.#desk.writer, records ?? [], options);
-    const { generations, raisedAt } = await this.#desk.book.following(async (roll) => roll, options);
-    const atClose = (/** @type {"size" | "revision"} */ field) => Math.min(...ended.contests.map(({ final }) => Number(final.roll[field] ?? 0)));
-    const [size, revision] = [atClose("size"), atClose("revision")];
+    const rolls = await rollsAtClose(this.#desk.writer, ended.contests, options);
+    await this.#desk.book.following(async (roll) => roll, options); // which then has every place
+    const wasMember = (/** @type {number} */ place) => rolls.map((roll) => isMember(roll, this.numberOf(place)));
     /** @param {number} place */
     const refusalOf = (place) => {
-      const serial = this.numberOf(place);
-      if (ended.online.has(serial)) return new Refusal("AlreadyVoted", `the member at place ${place} voted online, so their paper must be set aside`);
-      const hadLeft = generations.get(serial) === withdrawn && Number(raisedAt.get(serial)) <= revision;
-      return place >= size || hadLeft ? new Refusal("Ineligible", `place ${place} had no member at the close, so its paper must be set aside`) : undefined;
+      if (ended.online.has(this.numberOf(place))) return new Refusal("AlreadyVoted", `the member at place ${place} voted online, so their paper must be set aside`);
+      return wasMember(place).includes(true) ? undefined : notAMember(place);
     };
-    return { ended, refusalOf };
+    /** @type {(place: number, lists: Pick<Paper, "voters" | "votersAt">) => import("./sender.js").Sender} */
+    const senderAt = (place, { voters, votersAt = {} }) => ({
+      serial: this.numberOf(place),
+      standings: wasMember(place).map((was, i) => {
+        const voter = (votersAt[ended.contests[i].id] ?? voters)[place];
+        if (was && !voter) throw new RangeError(`the list has no place ${place}`);
+        return was ? { cell: cellIn(this.#roll.breakdowns, voter), weight: voter.weight ?? 1 } : undefined;
+      }),
+    });
+    return { ended, refusalOf, wasMember, senderAt };
   }
 
   /** @type {(election: number, senders: number[], options?: Retrying) => Promise<{struckOff: number[], setAside: number[]}>} */
   async sortPaper(election, senders, options) {
-    if (new Set(senders).size < senders.length) throw new RangeError("a place is there twice, and only one of its papers may count");
-    const { refusalOf } = await this.#forPaper(election, options);
-    return { struckOff: senders.filter((place) => !refusalOf(place)), setAside: senders.filter(refusalOf) };
+    checkOnceEach(senders);
+    const { refusalOf, wasMember } = await this.#forPaper(election, options);
+    const struckOff = senders.filter((place) => !refusalOf(place));
+    const partly = struckOff.find((place) => wasMember(place).includes(false));
+    if (partly !== undefined) throw new Refusal("NotAllowed", `place ${partly} had a member at only some contests' closes, so its paper may count in only those: use sortPaperByContest`);
+    return { struckOff, setAside: senders.filter(refusalOf) };
+  }
+
+  /** @type {(election: number, senders: number[], lists: Pick<Paper, "voters" | "votersAt">, options?: Retrying) => Promise<Map<number, number[]>>} */
+  async sortPaperByContest(election, senders, lists, options) {
+    checkOnceEach(senders);
+    const { ended, refusalOf, senderAt } = await this.#forPaper(election, options);
+    const polls = new Map();
+    for (const place of senders) {
+      const contests = refusalOf(place) ? [] : countsIn(senderAt(place, lists), ended.contests);
+      if (contests.length > 0) polls.set(place, contests.map(({ id }) => Number(id)));
+    }
+    return polls;
   }
 
   /** @type {(election: number, paper: Paper, options?: Retrying) => Promise<string>} */
-  async signPaper(election, { voters, struckOff, counts }, options) {
-    const { ended, refusalOf } = await this.#forPaper(election, options);
-    const struck = struckOff.map((place) => {
-      const refusal = refusalOf(place) ?? (!voters[place] && new RangeError(`the list has no place ${place}`));
+  async signPaper(election, paper, options) {
+    const { ended, refusalOf, senderAt } = await this.#forPaper(election, options);
+    const senders = paper.struckOff.map((place) => {
+      const refusal = refusalOf(place) ?? (missedEveryClose(senderAt(place, paper), ended.contests) && notAMember(place));
       if (refusal) throw refusal;
-      return { serial: this.numberOf(place), cell: cellIn(this.#roll.breakdowns, voters[place]), weight: String(voters[place].weight ?? 1) };
+      return senderAt(place, paper);
     });
-    return signPaper(this.#desk.registrar, struck, counts, ended);
+    return signPaper(this.#desk.registrar, senders, paper.counts, ended);
   }
 
   /** Refuses an election of which only a part would be launched, as far as that can be known. @type {(roll: Roll, plans: Record<string, any>[], options?: Retrying) => Promise<void>} */

@@ -126,7 +126,7 @@ export function electionResultTab({ poll: { id }, path, latest }) {
       h("div.stack",
         poll.archive.audit === "faulty" && notice("bad", "Do not publish these results", `The audit found a fault. Keep the archives, and tell whoever runs the network. ${poll.archive.finding}`),
         poll.archive.trouble && notice("warn", poll.archive.trouble),
-        awaitsPaper && notice("warn", "Nothing is decided until the paper ballots are added", h("a", { id: "to-paper", href: `#/poll/${id}/paper` }, "Go to the paper ballots")),
+        awaitsPaper && notice("warn", poll.paper_outdated ? "The paper count is out of date, and nothing is decided until it is signed again" : "Nothing is decided until the paper ballots are added", h("a", { id: "to-paper", href: `#/poll/${id}/paper` }, "Go to the paper ballots")),
         card("Results", h("span.muted.small", "Open a contest for its full count"),
           h("div.contest-rows", { id: "outcomes" }, table("Results", [["Contest", contestName, ".name-column"], ["Turnout", turnout], ["Result", outcome, ".outcome-column"]], rows, "")))),
       h("div.stack",
@@ -144,7 +144,7 @@ export function electionResultTab({ poll: { id }, path, latest }) {
           h("p.small", "The certificate is one page, for signing. The report has every count.", !poll.locked && (poll.plan.paper ? " Members' links show only the online votes, so publish the report." : " Members find the results under their own link.")),
           h("div.actions",
             verdict && !awaitsPaper && button("certificate", poll.locked ? "" : ".primary", "Certificate", () => openTab(`${id}/certificate`, undefined)),
-            poll.has_result && [button("report", "", "Printable report", () => openTab(`${id}/result/html`, undefined)), button("csv", "", "CSV", () => save(`${id}/result/csv`, undefined))])),
+            poll.has_result && !poll.paper_outdated && [button("report", "", "Printable report", () => openTab(`${id}/result/html`, undefined)), button("csv", "", "CSV", () => save(`${id}/result/csv`, undefined))])),
         verdict && card("Archives", null,
           h("p.small", "With them anyone can audit this election. Unpack the file, and give its folder to “quorumglass election audit”."),
           h("div.actions", button("archives", "", "Save them all", () => save(`${id}/archives`, undefined))))));

@@ -9,10 +9,10 @@ import { may } from "./rights.js";
 
 /** @import { Result } from "../../module/quorumglass.js" */
 /**
- * @typedef {{name?: string, email?: string, member_no?: string, set_aside: string}} Sender
+ * @typedef {{name?: string, email?: string, member_no?: string, set_aside: string, only: string}} Sender
  * @typedef {{text: string, options: {option: string, total: string}[], blank?: string}} Question
  * @typedef {{contest: string, papers: string, weight?: string, questions: Question[], struck_off: number, struck_weight: string, few?: boolean}} Count
- * @typedef {{has_list: boolean, struck_off: number, set_aside: Sender[], all_set_aside: number, counts: Count[], failed?: string[], digest?: string, outdated?: boolean, version: string}} State
+ * @typedef {{has_list: boolean, struck_off: number, set_aside: Sender[], all_set_aside: number, apart?: Sender[], all_apart: number, counts: Count[], failed?: string[], digest?: string, outdated?: boolean, version: string}} State
  */
 
 /** @param {import("./election.js").Context} context */
@@ -23,7 +23,7 @@ export async function paperTab({ poll: { id }, path }) {
 }
 
 /** @type {(id: string, state: State) => HTMLElement} */
-function sendersCard(id, { has_list, struck_off, set_aside, all_set_aside, version }) {
+function sendersCard(id, { has_list, struck_off, set_aside, all_set_aside, apart = [], all_apart, version }) {
   const faults = h("div", { id: "paper-faults", role: "status" });
   /** @param {Blob} file */
   const strike = async (file) => {
@@ -39,6 +39,11 @@ function sendersCard(id, { has_list, struck_off, set_aside, all_set_aside, versi
     all_set_aside > 0 && [
       notice("warn", `Set aside ${count(all_set_aside, "paper")}, unopened`, all_set_aside > set_aside.length && `These are the first ${set_aside.length}. Save the list for the others.`),
       h("div", { id: "set-aside" }, table("Papers to set aside", [["Member", who], ["Because they", (/** @type {Sender} */ sender) => sender.set_aside.replace(/^was /, "were ")]], set_aside, "")),
+    ],
+    all_apart > 0 && [
+      notice("warn", `Open ${count(all_apart, "paper")} apart from the rest`, "The contests closed at different times, and the roll changed in between. Cross out the other contests on each. ",
+        all_apart > apart.length && `These are the first ${apart.length}. Save the list for the others.`),
+      h("div", { id: "apart" }, table("Papers that count in part", [["Member", who], ["Counts only in", (/** @type {Sender} */ sender) => quoted(sender.only)]], apart, "")),
     ],
     faults,
     h("div.actions",
@@ -71,10 +76,10 @@ function countCard(id, { counts, failed, digest, outdated, version }) {
     go(`poll/${id}/result`);
   });
   return card("2. The count", h(`span.pill.${digest && !outdated ? "good" : "warn"}`, { id: "paper-state" }, digest ? (outdated ? "Out of date" : "Signed") : "To come"),
-    outdated && notice("warn", "The list has changed since the count was signed", "The results have the earlier count until you sign again."),
+    outdated && notice("warn", "The list has changed since the count was signed", "There are no results until you sign again. Withdraw any that you have published."),
     failed && notice("warn", "These have no online result, so no paper can be added to them", quoted(failed.join("; "))),
     may("run") ? form("sign-paper", "Sign the count…", sign, counts.map(countFields)) : counts.map(countFields),
-    digest && h("div.actions", button("save-return", "", "Save the signed count", () => save(`${id}/paper/return`, undefined))));
+    digest && !outdated && h("div.actions", button("save-return", "", "Save the signed count", () => save(`${id}/paper/return`, undefined))));
 }
 
 /** A contest's online, paper and combined totals. @param {Result} result */

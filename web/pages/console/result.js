@@ -19,7 +19,7 @@ export function resultTab({ poll: { id }, path, latest }) {
   const page = live(async () => {
     const poll = await latest();
     if (!poll.has_result) return notice(poll.archive.trouble ? "warn" : "busy", "Checking the result's proofs", poll.archive.trouble ?? "This takes a few seconds.");
-    result ??= await get(`${path}/result`);
+    if (!result || poll.takes_paper) result = await get(`${path}/result`); // which a colleague's list or count can change
     spec ??= await get(`${path}/preview`);
     return h("div.columns",
       h("div.stack",

@@ -93,7 +93,7 @@ const messages = /** @type {const} */ ({
   Condition: "1 question uint32, 2 earlier uint32, 3 options []uint32",
   Paper: "1 struckOff []PaperVoter, 2 contests []PaperContest, 3 signature bytes",
   PaperVoter: "1 serial uint32, 2 cell uint32, 3 weight uint64",
-  PaperContest: "1 job uint64, 2 digest bytes, 3 ballots uint32, 4 weight uint64, 5 questions []PaperTotals",
+  PaperContest: "1 job uint64, 2 digest bytes, 3 ballots uint32, 4 weight uint64, 5 questions []PaperTotals, 6 atClose []PaperVoter",
   PaperTotals: "1 options []uint64, 2 blank uint64",
   Closed: "1 timeMs int64, 2 turnout Turnout, 3 totalDigest bytes, 4 totalC0 bytes, 5 withheld []uint32, 100 totalHash bytes, 101 totalC1Digest bytes",
   Share: "1 member uint32, 2 value bytes, 3 proofHash bytes, 4 timeMs int64, 5 anchorHash bytes",

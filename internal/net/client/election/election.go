@@ -9,6 +9,7 @@
 //   - steer.go moves the close of all its contests.
 //   - roll.go has what a change of the roll must do while one is open.
 //   - paper.go adds paper ballots, once all its contests have ended.
+//   - sender.go says in which of them a paper counts.
 package election
 
 import (

@@ -59,13 +59,9 @@ func (e *Election) OnPaper() (complete []Contest, _ error) {
 	return complete, nil
 }
 
-// RevisionAtClose returns the roll's when the first of some contests closed. Paper goes by the members of that moment.
-func RevisionAtClose(contests []Contest) uint64 {
-	var revisions []uint64
-	for _, c := range contests {
-		revisions = append(revisions, max(c.Job.Spec().GetRollRevision(), c.Job.GetFinal().GetRoll().GetRevision()))
-	}
-	return slices.Min(revisions)
+// RevisionAtClose returns the roll's when a contest closed. Its paper goes by the members of that moment.
+func (c Contest) RevisionAtClose() uint64 {
+	return max(c.Job.Spec().GetRollRevision(), c.Job.GetFinal().GetRoll().GetRevision())
 }
 
 // Online has the voter numbers that have a ballot in any contest.
@@ -120,9 +116,30 @@ func (e *Election) CheckPaper(paper *api.Paper, online Online) error {
 	return nil
 }
 
-// SignPaper returns the file of a return that [Election.CheckPaper] passes. It puts the voters and contests in order.
+// CheckStruckWereMembers is given, by poll, the voter numbers that were vacant at its close, in rising order.
+// Version 4.0 went by the first close for every contest, so one who was a member then passes too.
+func (e *Election) CheckStruckWereMembers(paper *api.Paper, vacant map[uint64][]uint32) error {
+	contests, err := e.OnPaper()
+	if err != nil {
+		return err
+	}
+	wasMember := func(c Contest, serial uint32) bool {
+		_, isVacant := slices.BinarySearch(vacant[c.Job.Id], serial)
+		return serial < c.Job.RollSize() && !isVacant
+	}
+	first := slices.MinFunc(contests, func(a, b Contest) int { return cmp.Compare(a.RevisionAtClose(), b.RevisionAtClose()) })
+	for _, contest := range contests {
+		for _, voter := range records.StruckOffAtClose(paper, contest.Job.Id) {
+			if !wasMember(contest, voter.Serial) && !wasMember(first, voter.Serial) {
+				return api.Refuse(api.Reason_REASON_INELIGIBLE, "%q: voter number %d is struck off, and was no member's at the close", contest.Title, voter.Serial)
+			}
+		}
+	}
+	return nil
+}
+
+// SignPaper returns the file of a return that [Election.CheckPaper] passes. It puts the contests in order.
 func (e *Election) SignPaper(registrar ed25519.PrivateKey, paper *api.Paper, online Online) ([]byte, error) {
-	slices.SortFunc(paper.StruckOff, func(a, b *api.Paper_Voter) int { return cmp.Compare(a.Serial, b.Serial) })
 	slices.SortFunc(paper.Contests, func(a, b *api.Paper_Contest) int { return cmp.Compare(a.Job, b.Job) })
 	records.SignPaper(registrar, paper)
 	if err := e.CheckPaper(paper, online); err != nil {

@@ -29,7 +29,7 @@ func (r *Result) WithPaper(ctx context.Context, paper *api.Paper) (*Result, erro
 	}
 	whole := *r
 	whole.Paper = &Paper{Ballots: part.Ballots, Weight: part.Weight, Online: r.Questions}
-	whole.Paper.StruckOff, _ = records.StruckOffIn(r.Job.Spec(), paper.StruckOff)
+	whole.Paper.StruckOff, _ = records.StruckOffIn(r.Job, paper)
 	whole.Trusted = append(slices.Clip(r.Trusted), TrustedPaper)
 	if whole.Paper.Questions, err = records.ReadPaper(r.Job.Spec(), part); err != nil {
 		return nil, err

@@ -8,7 +8,7 @@ import { rollId } from "./request.js";
 
 /** @import { Leaf, Message } from "../../log/types.js" */
 /** @import { Poll } from "../poll.js" */
-/** @typedef {{size: number, changes: Change[]}} RollHistory the size that a roll began with, and its changes */
+/** @typedef {{size: number, changes: Change[], vacant?: Set<number>, vacantAtClose?: Set<number>}} RollHistory the size that a roll began with, its changes, and the numbers that had no member from the request on, or at the close */
 /** @typedef {Leaf & {guarded: boolean}} Change which is guarded if it may raise no number that has voted in this poll */
 
 const rule = requiring("broken rule");
@@ -129,6 +129,7 @@ export async function provedRoll(poll) {
   /** @type {Change[]} */
   const changes = [];
   const vacant = new Set(); // from the request on
+  const vacantAtClose = new Set();
   for (let revision = 1n; ; revision++) {
     const counts = revision <= ended.revision;
     if (revision === ended.revision + 1n) {
@@ -137,7 +138,7 @@ export async function provedRoll(poll) {
     }
     const leaf = await leafOf(poll, revision);
     logged(leaf || !counts, `revision ${revision} of the roll is missing`);
-    if (!leaf) return { size, changes };
+    if (!leaf) return { size, changes, vacant, vacantAtClose };
 
     const { unlessVotedIn } = checkChange(poll, roll, leaf);
     const follows = leaf.index > ((changes.at(-1) ?? made)?.index ?? -1n);
@@ -145,7 +146,9 @@ export async function provedRoll(poll) {
     rule(counts ? leaf.index < (events.sealed ?? events.final).index : made, `revision ${revision} of the roll came after the poll`);
     rule(!record.sealed || counts === leaf.rollChanged.timeMs < poll.closesMs, `revision ${revision} of the roll is on the wrong side of the close`);
     roll.apply(leaf.rollChanged);
-    for (const { serial, generation } of leaf.rollChanged.generations) {
+    for (const { serial, generation } of counts ? leaf.rollChanged.generations : []) {
+      if (isVacant(generation)) vacantAtClose.add(serial);
+      else vacantAtClose.delete(serial);
       if (isVacant(generation) && revision <= spec.rollRevision) vacant.add(serial);
       else vacant.delete(serial);
     }
