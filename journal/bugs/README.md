@@ -38,6 +38,8 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 ## Mended since, now a stated limit, or only in earlier versions
 
+- [Far keepers or slow disks cut a gateway to 70 ballots a second](far-keepers-shrink-the-window.md)
+- [After an outage, voters sat out pauses that ended after the last moment](pauses-outlast-the-last-moment.md)
 - [The console stayed on the turnout when the result came](result-stayed-behind-its-tab.md)
 - [A leaver's paper was counted as their namesake's](paper-went-to-a-namesake.md)
 - [A cancelled poll's retention broke a live election](cancelled-poll-broke-a-live-election.md)

@@ -3,6 +3,8 @@ package awaited_test
 // Whole crowds at real cores and queues, whose gateways' processors fall short. Times are the model's, so they never vary.
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -67,6 +69,20 @@ func TestACrowdDrainsAndNobodyIsLost(t *testing.T) {
 }
 
 // Most are counted after the close, so their tickets are needed.
+// The boxes are out from the first voter until 30 s before the last moment, and then need 13 s for all.
+func TestPausesThatAnOutageBeganEndBeforeTheLastMoment(t *testing.T) {
+	for _, polls := range []int{1, 60} {
+		t.Run(fmt.Sprint(polls, " polls"), func(t *testing.T) {
+			t.Parallel()
+			poll := crowd.Poll{Voters: 12000 / polls, PerSecond: 230 / float64(polls), Closes: 60 * second, Grace: 60 * second}
+			outage := crowd.Case{Polls: slices.Repeat([]crowd.Poll{poll}, polls), Gateways: 2, Costs: crowd.Apart, Boxes: crowd.Dip(900, 0, 0, 90*second), Lasts: 120 * second}
+			for _, o := range outage.Play() {
+				wantAllCounted(t, o)
+			}
+		})
+	}
+}
+
 func TestVotersAreCountedThoughGatewaysFailThemDuringAPause(t *testing.T) {
 	for name, fault := range map[string]struct {
 		gateways    int

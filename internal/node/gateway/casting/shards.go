@@ -28,6 +28,9 @@ type shardState struct {
 	crowdedUntil time.Time
 	// crowd is the latest time in which the log shows that most gateways said so.
 	crowd *api.Crowded
+	// outFromMs and outUntilMs bound the latest time in which it or the ledger was out. WasOut says that this goes on.
+	outFromMs, outUntilMs int64
+	wasOut                bool
 	// lateMs is when the keepers last left the questions of a doubt unanswered.
 	lateMs int64
 }
@@ -55,9 +58,35 @@ func (s *shardState) keptWaiting(pause time.Duration) {
 	}
 }
 
-// timeLeft is the least until a poll is sealed whoever is awaited. Outages add to that, but only the rules know how much.
+// timeLeft is until a poll is sealed whoever is awaited.
 func (d *desk) timeLeft(record *api.Job) time.Duration {
-	return time.Duration(d.shard(lineOf(record).Shard).lastMomentMs(record)-d.nowMs()) * time.Millisecond
+	return d.shard(lineOf(record).Shard).timeLeft(record, d.nowMs())
+}
+
+// timeLeft allows for an outage only once the poll has outlived its usual last moment. Until then, it may be this gateway's alone.
+func (s *shardState) timeLeft(record *api.Job, nowMs int64) time.Duration {
+	lastMs := s.lastMomentMs(record)
+	if lastMs <= nowMs {
+		lastMs = max(lastMs, records.LastMoment(record, s.outUntilMs-max(s.outFromMs, record.ClosesMs())))
+	}
+	return time.Duration(lastMs-nowMs) * time.Millisecond
+}
+
+// mindOutages notes for each shard whether it, or the ledger, is out now.
+func (d *desk) mindOutages(nowMs int64) {
+	ledgerIsOut := d.lacksSigners || time.Since(d.inTouch) >= intake.W
+	for _, s := range d.shards {
+		s.mindOutage(ledgerIsOut || s.silent, nowMs)
+	}
+}
+
+func (s *shardState) mindOutage(isOut bool, nowMs int64) {
+	if isOut && !s.wasOut {
+		s.outFromMs = nowMs
+	}
+	if s.wasOut = isOut; isOut {
+		s.outUntilMs = nowMs
+	}
 }
 
 // lastMomentMs counts a crowd's time only as far as the log shows it, since this gateway's may be the only one.
