@@ -25,15 +25,11 @@ func (c *Client) VotedSince(ctx context.Context, id, from uint64) (VotedRows, er
 			return VotedRows{}, err
 		}
 		rows, err := c.network.Rows(request, response)
-		page, leaves := VotedRows{Next: from}, 0
+		var page VotedRows
 		for _, row := range rows {
 			page.Serials = append(page.Serials, row.Serial)
-			if leaf := row.Taken().Leaf; leaf >= page.Next {
-				page.Next, leaves = leaf+1, leaves+1
-			}
 		}
-		// If this went by the gateway's word, a liar's short pages would set the pace.
-		page.More = leaves >= evidence.LeavesOfAFullPage || len(rows) >= evidence.RowsOfAFullPage
+		page.Next, page.More = evidence.AfterPage(from, rows)
 		return page, FalseAnswer(err)
 	}, joinRows)
 	q.Large = true

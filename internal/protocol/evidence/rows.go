@@ -95,6 +95,18 @@ func (n *Network) Rows(request *api.ListRowsRequest, response *api.ListRowsRespo
 // A page of rows is the last unless it has one of these many.
 const LeavesOfAFullPage, RowsOfAFullPage = 500, 4096
 
+// AfterPage returns the leaf to read on from after a page of proved rows, and whether there may be rows there already.
+// If that went by the sender's word, a liar's short pages would set the pace.
+func AfterPage(from uint64, rows []ProvedRow) (next uint64, more bool) {
+	next, leaves := from, 0
+	for _, row := range rows {
+		if leaf := row.Taken().Leaf; leaf >= next {
+			next, leaves = leaf+1, leaves+1
+		}
+	}
+	return next, leaves >= LeavesOfAFullPage || len(rows) >= RowsOfAFullPage
+}
+
 // BoxedFates is what the log shows of some voters in a job whose ballots go to boxes.
 // Until the job has ended, nothing shows that a row or a revocation is not left out.
 type BoxedFates struct {

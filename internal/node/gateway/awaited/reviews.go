@@ -29,14 +29,14 @@ func (c *Core) Vetted(who Voter) {
 // MayHaveVoted reports whether a voter could have a row from before this run, which has yet to be asked for.
 func (c *Core) MayHaveVoted(who Voter) bool {
 	v := c.find(who)
-	return v != nil && !v.poll.Whole && !v.vetted
+	return v != nil && v.mayHaveEarlierRow() && !v.vetted
 }
 
 func (c *Core) needsAnswer(v *voter) bool {
 	if c.IsDecided(v.Voter) {
 		return v.visits > 0 || v.hand != Empty
 	}
-	return !v.vetted && (!v.poll.Whole || (v.isLatecomer() && v.firstMs < v.poll.ClosesMs))
+	return !v.vetted && (v.mayHaveEarlierRow() || (v.isLatecomer() && v.firstMs < v.poll.ClosesMs))
 }
 
 // askIfDue also asks about a voter who lingers, since another gateway may have refused them for good.

@@ -75,6 +75,7 @@ func (f finding) words(who awaited.Voter, timely bool) *api.Refusal {
 type fates struct {
 	env       *env
 	tell      func(awaited.Voter, finding)
+	earlier   *earlierRows
 	inquiries chan struct{}
 	turn      atomic.Uint64
 	parents   *cache.Cache[parentKey, *api.Receipt]
@@ -154,6 +155,7 @@ func (f *fates) inquire(id uint64, voters []awaited.Voter) {
 	if err != nil {
 		return
 	}
+	f.earlier.readOn(record)
 	type word struct {
 		voter int
 		bar   api.Reason
