@@ -175,11 +175,14 @@ func (d *Desk) proposeOnRoll(p *Poll, g *client.Genesis) (*proposal, error) {
 		p = &motion
 	}
 	spec, err := requestOf(p, g, func(written plan.Poll) (*api.JobSpec, error) { return written.SpecOn(e) })
+	if err != nil {
+		return nil, err
+	}
 	proposed := &proposal{spec: spec, details: p.Plan.Details(spec), registrar: d.registrar(p), crowds: e.Crowds, draft: p.ID}
 	if e.Proxies > 0 && !p.InMeeting {
 		proposed.warnings = []string{e.ProxyWarning()}
 	}
-	return proposed, err
+	return proposed, nil
 }
 
 // findLaunch returns the number of the poll that a draft has made, or 0.

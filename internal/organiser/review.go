@@ -171,7 +171,10 @@ func propose(tx *store.Tables, p *Poll, g *client.Genesis, account ed25519.Priva
 	}
 	registrar := deriveRegistrar(account, p.ID, in.roll)
 	spec, err := requestFor(p, g, in, keyfile.Public(registrar))
-	return &proposal{spec: spec, details: p.Plan.Details(spec), voters: in.roll, registrar: registrar, warnings: in.Warnings}, err
+	if err != nil {
+		return nil, err
+	}
+	return &proposal{spec: spec, details: p.Plan.Details(spec), voters: in.roll, registrar: registrar, warnings: in.Warnings}, nil
 }
 
 // proposalFor is for a draft with either kind of roll.

@@ -38,6 +38,9 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 ## Mended since, now a stated limit, or only in earlier versions
 
+- [A restarted gateway asked the ledger about every voter](restart-slows-open-polls.md)
+- [A thin picture used up the console's memory](thin-picture-kills-the-console.md)
+- [A draft with a conditional question and an error made the console panic](conditional-draft-panics.md)
 - [Far keepers or slow disks cut a gateway to 70 ballots a second](far-keepers-shrink-the-window.md)
 - [After an outage, voters sat out pauses that ended after the last moment](pauses-outlast-the-last-moment.md)
 - [The console stayed on the turnout when the result came](result-stayed-behind-its-tab.md)

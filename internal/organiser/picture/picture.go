@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"image"
 	"strings"
+	"sync"
 
 	"github.com/disintegration/imaging"
 	_ "golang.org/x/image/webp" // as pictures are saved from the web
@@ -16,13 +17,17 @@ import (
 )
 
 const (
-	// MaxFile admits any phone's photograph, and maxPixels keeps a small file from taking all memory.
-	MaxFile   = 32 << 20
-	maxPixels = 120_000_000
+	// MaxFile admits any phone's photograph.
+	MaxFile = 32 << 20
+	// These keep a small file from taking all memory. Shrinking takes some 100 bytes for each pixel of a side, besides those of the area.
+	maxPixels, maxSide = 120_000_000, 65_535
 	// side is over twice what the voting page shows. A portrait then takes about 10 KB, so a poll has room for about 100.
 	side    = 256
 	quality = 80
 )
+
+// shrinking lets one picture be whole at a time, since the largest take over a gigabyte.
+var shrinking sync.Mutex
 
 // A URL is a picture as a plan has it: a data URL, which a page can show as it is.
 type URL string
@@ -57,7 +62,11 @@ func Shrink(file []byte) (URL, error) {
 		return "", errors.New("it is not a JPEG, PNG, WebP, GIF or BMP picture")
 	case int64(size.Width)*int64(size.Height) > maxPixels:
 		return "", fmt.Errorf("it has over %d million pixels", maxPixels/1_000_000)
+	case max(size.Width, size.Height) > maxSide:
+		return "", fmt.Errorf("it is over %d pixels wide or high", maxSide)
 	}
+	shrinking.Lock()
+	defer shrinking.Unlock()
 	whole, err := imaging.Decode(bytes.NewReader(file), imaging.AutoOrientation(true))
 	if err != nil {
 		return "", fmt.Errorf("it is damaged: %w", err)

@@ -7,6 +7,7 @@ import (
 	"image/png"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
@@ -35,6 +36,19 @@ func TestWhatIsNoPictureIsRefused(t *testing.T) {
 	for _, content := range [][]byte{nil, []byte("<svg xmlns='http://www.w3.org/2000/svg'/>"), file.Bytes()[:50]} {
 		if url, err := Shrink(content); err == nil {
 			t.Errorf("%q gives %s", content, url)
+		}
+	}
+}
+
+func TestAThinPictureIsRefusedBeforeItIsDrawn(t *testing.T) {
+	for _, size := range []image.Point{{maxSide, 1}, {1, maxSide}, {maxSide + 1, 1}, {1, maxSide + 1}} {
+		var file bytes.Buffer
+		if err := png.Encode(&file, image.NewGray(image.Rectangle{Max: size})); err != nil {
+			t.Fatal(err)
+		}
+		_, err := Shrink(file.Bytes())
+		if isRefused := err != nil && strings.Contains(err.Error(), "wide or high"); isRefused != (size.X*size.Y > maxSide) || (err != nil && !isRefused) {
+			t.Errorf("%v gives %v", size, err)
 		}
 	}
 }
