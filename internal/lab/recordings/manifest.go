@@ -37,7 +37,12 @@ type Home struct {
 	Roll string
 	// Console has what each row of the console showed, by its title.
 	Console map[string]ConsoleRow
+	// Elections are the command line's, by title. Their contests are not among [Manifest.Polls].
+	Elections map[string]Election `json:",omitempty"`
 }
+
+// An Election has the numbers of its roll, and of its first contest.
+type Election struct{ Roll, First string }
 
 // A ConsoleRow is a draft, a poll or a standing roll.
 type ConsoleRow struct {

@@ -63,6 +63,15 @@ const Boxed = "3.0-edition3-killed"
 //	console motion    voting, on the console's standing roll, which has a replaced link
 const WithHome = "3.1-edition4-killed"
 
+// WithElections names the recording of version 4.0. It has all that [WithHome] has. Its command line also owns these, each on a roll of its own
+// with member numbers, weights and two regions. Their contests are "President" and "Seat for the North".
+//
+//	open election   m0 has voted in both, and m1 only for the president; m2's link was replaced; m5 holds m3's proxy
+//	paper election  ended, with a signed return and its archives: online Ada has 4 and Bram 1, and on paper Bram has 7
+//
+// Its console has a team, two like elections, and "console meeting", at which m0 and m1 are checked in, and m1 holds m2's proxy.
+const WithElections = "4.0-edition5-killed"
+
 // Ranked names version 3.1's recording at the standard profile. Its polls are "complete" and "voting", and are both wide.
 const Ranked = "3.1-wide"
 

@@ -3,8 +3,8 @@ package recordings_test
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +17,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/recordings"
 	"github.com/quorumglass/quorumglass/internal/lab/recordings/home"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/election"
 	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/organiser"
@@ -34,8 +35,20 @@ func (r resumed) each(steps ...func(*recordings.Poll)) {
 	}
 }
 
-func TestANetworkOfVersion31FinishesItsPolls(t *testing.T) {
-	resume(t, recordings.WithHome, func(*bubble.Config) {}, func(r resumed) {
+// since31 runs a test on each recording that has a user's computer.
+func since31(t *testing.T, test func(t *testing.T, recording string)) {
+	for _, name := range []string{recordings.WithHome, recordings.WithElections} {
+		t.Run(name, func(t *testing.T) { test(t, name) })
+	}
+}
+
+func TestNetworksSinceVersion31FinishTheirPolls(t *testing.T) {
+	t.Parallel()
+	since31(t, finishPolls)
+}
+
+func finishPolls(t *testing.T, name string) {
+	resume(t, name, func(*bubble.Config) {}, func(r resumed) {
 		r.each(r.vote, r.checkReceipts)
 		r.Replicas[0].Wipe() // so that the polls end on one that has replayed both eras
 		start(r.Replicas[0])
@@ -60,9 +73,13 @@ func TestWidePollsOfVersion31Finish(t *testing.T) {
 }
 
 // atHome is [resume] for a test that takes over the process.
-func atHome(t *testing.T, test func(resumed, *home.Home)) {
-	recording := recordings.Unpack(t, recordings.WithHome)
+func atHome(t *testing.T, name string, test func(resumed, *home.Home)) {
+	recording := recordings.Unpack(t, name)
 	bubble.Run(t, recording.Config(), func(t *testing.T, n *bubble.Network) { test(resumed{n, t, recording}, home.Enter(t, n)) })
+}
+
+func atEachHome(t *testing.T, test func(resumed, *home.Home)) {
+	since31(t, func(t *testing.T, name string) { atHome(t, name, test) })
 }
 
 func (r resumed) must(err error) {
@@ -81,17 +98,17 @@ func (r resumed) voteAs(p *recordings.Poll, link string, choice int) {
 	p.InDoubt = append(p.InDoubt, recordings.Vote{Group: pass.Group, Weight: pass.Weight, Choice: choice})
 }
 
-func TestTheCommandLineCarriesOnFromVersion31sFiles(t *testing.T) {
-	atHome(t, func(r resumed, h *home.Home) {
+func TestTheCommandLineCarriesOnFromOldFiles(t *testing.T) {
+	atEachHome(t, func(r resumed, h *home.Home) {
 		held := r.recording.Home
 		for _, args := range held.Payments {
 			h.Run(args...)
 		}
 		if paid := h.Run("balance", "--key", filepath.Join(r.Dir, held.Payee.KeyFile)); !strings.Contains(paid, fmt.Sprint(held.Payee.Balance)) {
-			t.Errorf("the payee has %s, want %d", paid, held.Payee.Balance)
+			r.t.Errorf("the payee has %s, want %d", paid, held.Payee.Balance)
 		}
 		if _, err := r.Ledger.GetJob(r.Context(), &api.GetJobRequest{Id: held.LastPoll + 1}); api.ReasonOf(err) != api.Reason_REASON_NOT_FOUND {
-			t.Errorf("the unfinished poll may have been bought again: %v", err)
+			r.t.Errorf("the unfinished poll may have been bought again: %v", err)
 		}
 
 		p, motion := r.poll("changes"), r.poll("open motion")
@@ -113,7 +130,7 @@ func TestTheCommandLineCarriesOnFromVersion31sFiles(t *testing.T) {
 			r.voteAs(poll, h.Passes(file)["m2@example.org"], 0)
 		}
 		if listed := h.Run("roll", "voters", held.Roll); !strings.Contains(listed, "has 5 members") {
-			t.Errorf("the roll's members are\n%s", listed)
+			r.t.Errorf("the roll's members are\n%s", listed)
 		}
 		h.Run("poll", "create", "--roll-id", held.Roll, "--kind", "motion", "--title", "Fresh", "--committee", "3", "--votes-may-show")
 		r.voteAs(&recordings.Poll{Name: "fresh", ID: held.LastPoll + 1}, h.Passes("club.csv")["m5@example.org"], 0)
@@ -128,7 +145,10 @@ func (r resumed) openConsole(path string) *organiser.Desk {
 		counts, err := json.Marshal(map[string]any{"counts": result.Counts})
 		return map[string][]byte{"json": counts}, err
 	}
-	desk, err := organiser.Open(organiser.Config{Path: path, Keys: keys.Key, Render: render})
+	renderElection := func(*election.Election, []*observing.Result, error) (map[string][]byte, error) {
+		return map[string][]byte{"html": []byte("a report")}, nil
+	}
+	desk, err := organiser.Open(organiser.Config{Path: path, Keys: keys.Key, Render: render, RenderElection: renderElection})
 	r.must(err)
 	return desk
 }
@@ -137,8 +157,12 @@ func (r resumed) openConsole(path string) *organiser.Desk {
 func (r resumed) checkRows(desk *organiser.Desk) {
 	listed, err := desk.List()
 	r.must(err)
-	if len(listed) != len(r.recording.Home.Console) {
-		r.t.Errorf("the console lists %d rows, want %d", len(listed), len(r.recording.Home.Console))
+	titles := map[string]bool{} // an election's roll has its title
+	for _, status := range listed {
+		titles[status.Title] = true
+	}
+	if len(titles) != len(r.recording.Home.Console) {
+		r.t.Errorf("the console lists %d titles, want %d", len(titles), len(r.recording.Home.Console))
 	}
 	for title, row := range r.recording.Home.Console {
 		status, err := desk.Status(row.ID)
@@ -164,8 +188,8 @@ func (r resumed) checkRows(desk *organiser.Desk) {
 		}
 		if status.Stage == organiser.Complete {
 			_, noResult := desk.Result(row.ID, "html")
-			_, noArchive := os.Stat(status.Archive.Path)
-			r.must(errors.Join(noResult, noArchive))
+			r.must(noResult)
+			r.checkArchives(desk, status)
 		}
 	}
 	if mail, err := desk.Outbox.Mail(); mail.User != "polls" {
@@ -173,8 +197,20 @@ func (r resumed) checkRows(desk *organiser.Desk) {
 	}
 }
 
-func TestABackupOfVersion31sConsoleRestores(t *testing.T) {
-	atHome(t, func(r resumed, h *home.Home) {
+// checkArchives wants those of a poll, or of each of an election's contests.
+func (r resumed) checkArchives(desk *organiser.Desk, status organiser.Status) {
+	if status.Plan.Contests == nil {
+		_, err := os.Stat(status.Archive.Path)
+		r.must(err)
+		return
+	}
+	write, err := desk.ElectionArchives(status.ID)
+	r.must(err)
+	r.must(write(io.Discard))
+}
+
+func TestABackupOfAnOldConsoleRestores(t *testing.T) {
+	atEachHome(t, func(r resumed, h *home.Home) {
 		h.Run("console", "restore", home.BackupFile, "--dir", "elsewhere")
 		desk := r.openConsole(filepath.Join("elsewhere", filepath.Base(home.ConsoleDB)))
 		defer desk.Close()
@@ -182,8 +218,8 @@ func TestABackupOfVersion31sConsoleRestores(t *testing.T) {
 	})
 }
 
-func TestTheConsoleCarriesOnFromVersion31sStore(t *testing.T) {
-	atHome(t, func(r resumed, _ *home.Home) {
+func TestTheConsoleCarriesOnFromAnOldStore(t *testing.T) {
+	atEachHome(t, func(r resumed, _ *home.Home) {
 		desk, rows := r.openConsole(home.ConsoleDB), r.recording.Home.Console
 		defer desk.Close()
 		r.checkRows(desk)

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Makes the named recordings again, or all of them, from the commits of versions 2.0, 2.1, 3.0 and 3.1.
+# Makes the named recordings again, or all of them, from the commits of versions 2.0, 2.1, 3.0, 3.1 and 4.0.
 # Each takes a minute. It needs Linux, git, Go, GNU tar and zstd. Run the package's tests afterwards.
 set -euo pipefail
 cd "$(dirname "$0")"
@@ -16,6 +16,7 @@ unpack 2.0 0762436
 unpack 2.1 9bda0fe7
 unpack 3.0 00e7411c
 unpack 3.1 71e4a018
+unpack 4.0 9eb29e66
 
 record2() {
 	for version in 2.0 2.1; do
@@ -42,12 +43,23 @@ record31() {
 	TMPDIR=$work go test -C "$tree" -trimpath ./internal/lab/recordings/recorder3 -run "^$test\$" -dir "$work/$name"
 }
 
-[ $# -gt 0 ] || set -- 2.0-edition1-stopped 2.1-edition1-killed 2.1-edition2-{stopped,killed} 2.1-wide 3.0-edition3-killed 3.1-edition4-killed 3.1-wide
+record40() {
+	local tree=$work/4.0
+	local recorder=$tree/internal/lab/recordings/recorder3
+	for file in recorder31/* recorder40/*; do cp "$file" "$recorder/${file//\//_}"; done
+	sed -i -E -f moved-in-4.0.sed "$recorder"/*.go
+	sed -i '\#/internal/net/client"#d' "$recorder/recorder31_record_test.go" # which has no use for it now
+	printf 'package pollcmd\n\nvar RenderResult, RenderElection = renderResult, renderElection\n' >"$tree/internal/cli/pollcmd/recorder.go"
+	TMPDIR=$work go test -C "$tree" -trimpath ./internal/lab/recordings/recorder3 -run '^TestWithElections$' -dir "$work/$name"
+}
+
+[ $# -gt 0 ] || set -- 2.0-edition1-stopped 2.1-edition1-killed 2.1-edition2-{stopped,killed} 2.1-wide 3.0-edition3-killed 3.1-edition4-killed 3.1-wide 4.0-edition5-killed
 for name; do
 	case $name in
 	2.*) record2 ;;
 	3.0-*) record30 ;;
 	3.1-*) record31 ;;
+	4.0-*) record40 ;;
 	esac
 	# The long window finds what the replicas have in common.
 	tar -c -C "$work/$name" --sort=name --owner=0 --group=0 --numeric-owner . | zstd -19 --long=26 --force -o "$name.tar.zst"

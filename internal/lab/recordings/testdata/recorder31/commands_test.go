@@ -23,7 +23,7 @@ type user struct {
 	*home.Home
 	// closes is when their polls that stay open do.
 	closes time.Time
-	// rolls counts the standing ones, which are numbered along with the polls.
+	// rolls counts the standing ones and their elections' contests, which are numbered along with the polls.
 	rolls int
 }
 

@@ -23,13 +23,15 @@ type console struct {
 	desk *organiser.Desk
 }
 
-func (u *user) useConsole() {
+func (u *user) useConsole(work ...func(console)) {
 	keys := vault.Keeper{PreferPassphrase: true, Passphrase: func(bool) (string, error) { return home.Passphrase, nil }}
 	c := console{u, must(organiser.Open(organiser.Config{Path: home.ConsoleDB, Keys: keys.Key, Render: cli.RenderResult}))}
 	ctx, stop := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { c.desk.Run(ctx) })
-	c.work()
+	for _, do := range work {
+		do(c)
+	}
 	stop()
 	running.Wait()
 	c.noteRows()
@@ -125,7 +127,7 @@ func (c console) noteRows() {
 		if status.Stage != organiser.Draft {
 			for _, voter := range must(c.desk.Voters(status.ID, "all", "")) {
 				if status.Stage == organiser.Voting {
-					row.Links[voter.Email] = must(c.desk.Link(status.ID, voter.ID))
+					row.Links[voter.Email], _ = c.desk.Link(status.ID, voter.ID) // the giver of a proxy has none
 				}
 				if voter.Voted {
 					row.Voted = append(row.Voted, voter.Email)

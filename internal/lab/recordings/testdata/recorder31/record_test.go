@@ -31,6 +31,14 @@ func record(t *testing.T, config bubble.Config, play func(*testing.T, *recorder)
 }
 
 func TestWithHome(t *testing.T) {
+	recordWithHome(t, 6*time.Minute, func(u *user) {
+		u.useCommands()
+		u.useConsole(console.work)
+	})
+}
+
+// recordWithHome needs a time that is longer than the recording takes, for the polls that stay open.
+func recordWithHome(t *testing.T, open time.Duration, use func(*user)) {
 	config := bubble.Config{
 		Replicas: 4, Gateways: 2,
 		Genesis:  func(g *genesis.Genesis) { g.RetentionMs = time.Hour.Milliseconds() },
@@ -38,7 +46,7 @@ func TestWithHome(t *testing.T) {
 	}
 	record(t, config, func(t *testing.T, r *recorder) {
 		r.export(r.vote(r.request(r.spec("earlier era", most, 10*time.Second)), 2))
-		across := r.vote(r.request(r.spec("across eras", most, 6*time.Minute)), 2)
+		across := r.vote(r.request(r.spec("across eras", most, open)), 2)
 		r.leavePasses(across)
 		handover := r.PrepareHandover()
 		handover.Begin()
@@ -46,8 +54,7 @@ func TestWithHome(t *testing.T) {
 
 		u := &user{recorder: r, Home: home.Enter(t, r.Network), closes: r.Open(across.ID).Closes}
 		r.manifest.Home = new(recordings.Home)
-		u.useCommands()
-		u.useConsole()
+		use(u)
 		u.leavePayments()
 		r.play(r.requestAtTheEnd)
 		r.manifest.Home.LastPoll = r.manifest.Polls[len(r.manifest.Polls)-1].ID
