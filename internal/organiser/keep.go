@@ -2,6 +2,7 @@ package organiser
 
 import (
 	"archive/zip"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
@@ -140,6 +141,7 @@ func (d *Desk) putResult(p *Poll, result *observing.Result) error {
 	if err != nil {
 		return err
 	}
+	result.Inquorate = cmp.Or(p.Inquorate.AtOpening, p.Inquorate.AtClose)
 	forms, err := d.config.Render(result)
 	if err != nil {
 		return err

@@ -48,14 +48,16 @@ func (d *Desk) Launch(ctx context.Context, id string, most uint64) error {
 	if err != nil {
 		return err
 	}
-	begin := func(tx *store.Tables, now *Poll) error {
+	begin := func(tx *store.Tables, now *Poll) (err error) {
 		now.Plan, now.Reading, now.Registrar, now.Notice = p.Plan, p.Reading, proposed.registrar.Seed(), ""
 		if now.Number = number; number != 0 {
 			now.Notice = launchedBefore
 		}
 		if now.Standing != nil {
-			now.Admitted = proposed.crowds.Size()
-			return nil
+			if now.Admitted = proposed.crowds.Size(); number == 0 { // or else it opened at another time
+				now.Inquorate.AtOpening, err = lackOfQuorum(tx, now, "opened")
+			}
+			return err
 		}
 		return tx.Members.Enrol(now, rollchange.Numbered(proposed.voters, 0, organising.ShuffledNumbers(proposed.registrar, len(proposed.voters))))
 	}

@@ -34,8 +34,10 @@ func (d *Desk) CloseNow(ctx context.Context, id string) error {
 	if d.isElection(id) {
 		return d.steerElection(ctx, id, (*election.Election).CloseNow)
 	}
-	return d.moveClose(ctx, id, func(ctx context.Context, c *client.Client, key ed25519.PrivateKey, number uint64) (*api.Job, error) {
-		return organising.New(c).CloseNow(ctx, key, number)
+	return d.closeNotingQuorum(id, func() error {
+		return d.moveClose(ctx, id, func(ctx context.Context, c *client.Client, key ed25519.PrivateKey, number uint64) (*api.Job, error) {
+			return organising.New(c).CloseNow(ctx, key, number)
+		})
 	})
 }
 

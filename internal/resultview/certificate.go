@@ -63,7 +63,7 @@ type Certified struct {
 	Outcome []string `json:"outcome"`
 	// Brief is the same with no totals, for a page that has no room for them.
 	Brief []string `json:"brief,omitempty"`
-	// Warning says that voters may have been shut out.
+	// Warning says that its meeting lacked a quorum, or that voters may have been shut out.
 	Warning string `json:"warning,omitempty"`
 	// Archive is the SHA-256 of its file, in hex.
 	Archive string `json:"archive,omitempty"`
@@ -94,8 +94,8 @@ func Certify(result *observing.Result) Certified {
 	if note := v.QuorumNote(); note != "" {
 		line.Outcome = append(line.Outcome, strings.TrimSpace(note)) // a headline says so itself if that was not met
 	}
-	if v.ShutOut != nil || v.Full {
-		line.Warning = "Some voters may have been shut out: see the report."
+	if line.Warning = v.Inquorate; v.ShutOut != nil || v.Full {
+		line.Warning = strings.TrimSpace(line.Warning + " Some voters may have been shut out: see the report.")
 	}
 	return line
 }

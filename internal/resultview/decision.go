@@ -32,6 +32,8 @@ type DecisionView struct {
 	decision    observing.Decision
 	stages      StageTable
 	LacksQuorum bool `json:"-"`
+	// isInquorate is of the meeting's quorum, which does not enter the count.
+	isInquorate bool
 }
 
 // A BaseView is what a motion's majority was measured against, if not the votes for and against.
@@ -40,6 +42,8 @@ type BaseView struct {
 	Of string `json:"of"`
 	// Weight is the organiser's figure, or that of the ballots if they weighed more.
 	Weight json.Number `json:"weight"`
+	// Given is the organiser's figure, if the ballots weighed more.
+	Given json.Number `json:"given,omitempty"`
 }
 
 func newBaseView(result *observing.Result, base *api.Question_Base) *BaseView {
@@ -47,8 +51,21 @@ func newBaseView(result *observing.Result, base *api.Question_Base) *BaseView {
 		return nil
 	}
 	_, cast := result.Turnout()
-	job, weight := result.Job, max(base.Weight, cast)
-	return &BaseView{strings.ToLower(strings.TrimPrefix(base.Of.String(), "OF_")), Weighed(weight, counting.Decimals(job.Spec().GetWeightDecimals()))}
+	decimals := counting.Decimals(result.Job.Spec().GetWeightDecimals())
+	v := &BaseView{Of: strings.ToLower(strings.TrimPrefix(base.Of.String(), "OF_")), Weight: Weighed(base.Weight, decimals)}
+	if cast > base.Weight {
+		v.Weight, v.Given = Weighed(cast, decimals), v.Weight
+	}
+	return v
+}
+
+// words go on from "over half of".
+func (v BaseView) words() string {
+	whom := map[string]string{"present": "present", "roll": "on the roll"}[v.Of]
+	if v.Given != "" {
+		return fmt.Sprintf("the %s that voted, which is more than the %s %s by the organiser's count", v.Weight, v.Given, whom)
+	}
+	return fmt.Sprintf("the %s %s, by the organiser's count", v.Weight, whom)
 }
 
 func newDecisionViews(result *observing.Result) (views []DecisionView) {
@@ -62,7 +79,7 @@ func newDecisionViews(result *observing.Result) (views []DecisionView) {
 		stages := StageTable{q.Options, d.Stages}
 		views = append(views, DecisionView{
 			Declaration: d.Declare(q.Options), Majority: q.Majority, Seats: q.Seats, Funds: q.Funds, Rule: q.Rule, Moves: stages.steps(),
-			Base: newBaseView(result, spec.Questions[i].Base), decision: d, stages: stages, LacksQuorum: !result.QuorumMet(),
+			Base: newBaseView(result, spec.Questions[i].Base), decision: d, stages: stages, LacksQuorum: !result.QuorumMet(), isInquorate: result.Inquorate != "",
 		})
 	}
 	return views
@@ -99,12 +116,13 @@ func (v DecisionView) Verdict() (lines []string) {
 
 func (v DecisionView) motionVerdict() string {
 	verdict := "Not carried"
-	if *v.Carried {
+	if *v.Carried && v.isInquorate {
+		verdict = "Carried, but the meeting lacked its quorum"
+	} else if *v.Carried {
 		verdict = "Carried"
 	}
 	if v.Base != nil {
-		whom := map[string]string{"present": "present", "roll": "on the roll"}[v.Base.Of]
-		return fmt.Sprintf("%s: it needed %s of the %s %s, by the organiser's count", verdict, cmp.Or(v.Majority, "over half"), v.Base.Weight, whom)
+		return fmt.Sprintf("%s: it needed %s of %s", verdict, cmp.Or(v.Majority, "over half"), v.Base.words())
 	}
 	if v.Majority == "" {
 		return verdict

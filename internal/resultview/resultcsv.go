@@ -59,6 +59,9 @@ func (v Result) sheet() (sheet resultSheet) {
 	if v.QuorumMet != nil {
 		sheet.addColumn("quorum", map[bool]string{true: "met", false: "not met, so nothing is decided"}[*v.QuorumMet])
 	}
+	if v.Inquorate != "" {
+		sheet.addColumn("meeting", v.Inquorate)
+	}
 	if v.ShutOut != nil && !(v.Full && v.ShutOut.OneOut) {
 		sheet.addColumn("warning", v.ShutOut.Headline())
 	} else if v.Full {

@@ -23,6 +23,8 @@ type Result struct {
 	Quorum    json.Number       `json:"quorum,omitempty"`
 	QuorumMet *bool             `json:"quorum_met,omitempty"`
 	Questions []QuestionResult  `json:"questions"`
+	// Inquorate is a console's sentence on a meeting that lacked its quorum.
+	Inquorate string `json:"inquorate,omitempty"`
 	// OnlineOnly says that the poll takes paper, and none has been added. Once it has, the figures above combine these two.
 	OnlineOnly bool               `json:"online_only,omitempty"`
 	Online     *Part              `json:"online,omitempty"`
@@ -47,7 +49,7 @@ type Result struct {
 func New(result *observing.Result) Result {
 	s := Summarize(result.Job)
 	v := Result{Poll: s.Poll, Title: s.Title, Voters: s.Voters, Ballots: s.Ballots, Weight: s.Weight, shares: len(result.Job.GetShares())}
-	v.Trusted, v.Signers, v.Unproved = result.Trusted, result.Signers, result.Unproved
+	v.Trusted, v.Signers, v.Unproved, v.Inquorate = result.Trusted, result.Signers, result.Unproved, result.Inquorate
 	v.Full, v.Boxed, v.Moves = client.WasFull(result.Job), result.Job.Boxed(), organising.Moves(result.Job)
 	if result.ShutOut.Possible() {
 		v.ShutOut, v.margins = &result.ShutOut, marginsOf(result)

@@ -50,6 +50,8 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Paper went by another contest's close](paper-went-by-the-first-close.md)
 - [Results and certificates went by an outdated paper count](outdated-return-was-certified.md)
 - [Audits of paper passed vacant numbers, faulted an honest contest, and differed](audits-of-paper-were-too-lax-and-too-strict.md)
+- [A certificate hid that the meeting had no quorum](certificate-hid-a-lack-of-quorum.md)
+- [The weight cast was called the organiser's count](weight-cast-called-the-organisers-count.md)
 - [A lost keys folder was written again with no warning](lost-keys-folder-mended-in-silence.md)
 - [A snapshot that nobody declares is not counted as a lost disk](undeclared-snapshot.md)
 - [Voters who came in a handover's pause got no ticket](handover-stops-tickets.md)

@@ -456,8 +456,8 @@ export interface QuestionResult {
   /** Only for a motion. */
   carried?: boolean;
   majority?: string;
-  /** What that was measured against: the organiser's figure, or the ballots' weight if that is more. */
-  base?: { of: "present" | "roll"; weight: number };
+  /** What that was measured against: the organiser's figure, or the ballots' weight if that is more, and then theirs is `given`. */
+  base?: { of: "present" | "roll"; weight: number; given?: number };
   seats?: number;
   funds?: number | string;
   /** What the winners cost, if anything. */

@@ -66,7 +66,7 @@ export async function resultOf(job, { counts, rankings }, signal = undefined) {
   const questions = [];
   for (const question of questionsOf(spec)) {
     const outcome = nextOutcome(question, weight);
-    const base = question.base && { base: { of: question.base.of, weight: weighed(Math.max(question.base.weight, weight)) } };
+    const base = question.base && { base: { of: question.base.of, weight: weighed(Math.max(question.base.weight, weight)), ...(weight > question.base.weight && { given: weighed(Number(question.base.weight)) }) } };
     questions.push({ ...layOut(question, outcome, weighed), ...(!spec.paper && { ...(await decide(question, { ...outcome, rankings }, poll)), ...base }) });
   }
   const breakdownOf = usedBreakdowns.flatMap((used) => breakdowns[used].groups.map(() => breakdowns.length > 1 && breakdowns[used].name));

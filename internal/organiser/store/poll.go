@@ -57,11 +57,19 @@ type Poll struct {
 	MarkedAside bool `json:"set_aside,omitempty"`
 	// CallbackURL is only in a register. A console has one for all its polls.
 	CallbackURL string `json:"callback_url,omitempty"`
+	// Inquorate is empty unless the poll was before a meeting that lacked its quorum.
+	Inquorate Inquorate `json:"inquorate,omitzero"`
 	// Election is empty unless the row IsElection.
 	Election Election `json:"election,omitzero"`
 
 	// Job is Record as it is read. Change it with [Poll.SetJob].
 	Job *api.Job `json:"-"`
+}
+
+// Inquorate has a sentence for each of the chair's acts at which a meeting lacked its quorum.
+type Inquorate struct {
+	AtOpening string `json:"at_opening,omitempty"`
+	AtClose   string `json:"at_close,omitempty"`
 }
 
 // Public is the part of a [Poll] that may be shown.

@@ -59,7 +59,9 @@ export function fateOf(question, row) {
 /** @type {(question: Question, isQuorate: boolean) => Headline} */
 function motionVerdict({ options, carried, majority, base }, isQuorate) {
   const figures = linesOf(options, ({ total }) => figure(total)).join(" · ");
-  const ofBase = base && `${majority ?? "over half"} of the ${figure(base.weight)} ${base.of === "roll" ? "on the roll" : "present"}, by the organiser's count`;
+  const whom = base?.of === "roll" ? "on the roll" : "present";
+  const whose = base?.given === undefined ? `${whom},` : `that voted, which is more than the ${figure(base.given)} ${whom}`;
+  const ofBase = base && `${majority ?? "over half"} of the ${figure(base.weight)} ${whose} by the organiser's count`;
   const needed = ofBase ?? (majority ? `a majority of ${majority}` : "more votes for than against");
   return { lines: [carried ? "Carried" : isQuorate ? "Not carried" : "Not carried: the quorum was not met"], note: `${figures}. It needed ${needed}.` };
 }

@@ -49,6 +49,8 @@ type Result struct {
 	Private bool
 	// Paper is nil unless it comes from [Result.WithPaper].
 	Paper *Paper
+	// Inquorate says how its meeting lacked a quorum, if it did. Only a console can set that, since the network knows no attendance.
+	Inquorate string
 
 	// Unproved says that the proofs of the decryption have outlived their retention. The counts are then the signed log's word.
 	Unproved bool
