@@ -153,7 +153,7 @@ func (d *Door) admit(c *client.Client, visitor Visitor, unvoted *lastNumber) (ad
 		}
 		admission = Admission{Title: summaryOf(p).Title, Voter: v.Label(), holder: v.Salutation()}
 		admission.Link, admission.SecondLink = i.links(v)
-		return nil
+		return tx.NewLinks.Given(p, v.ID)
 	})
 	if err != nil {
 		return Admission{}, err

@@ -72,7 +72,7 @@ func foldContests(tx *store.Tables, p *Poll) error {
 	spec.Questions, spec.Electorate, spec.Quorum, spec.MinBallots, spec.Fee = nil, nil, 0, 0, 0
 	var marked uint32
 	var ids []string
-	p.Released, p.Election.Unread = true, false
+	p.Released, p.Election.Unread, p.Election.Open = true, false, make([]string, len(ballot.Contests))
 	for _, contest := range contests {
 		own := contest.Job.Spec()
 		spec.Questions, spec.Fee, spec.RollRevision = append(spec.Questions, own.Questions...), spec.Fee+own.Fee, min(spec.RollRevision, own.RollRevision)
@@ -80,6 +80,9 @@ func foldContests(tx *store.Tables, p *Poll) error {
 		marked, ids = marked+contest.Marked, append(ids, contest.ID)
 		p.Released = p.Released && (contest.Released || contest.Stage() == Failed)
 		p.Election.Unread = p.Election.Unread || contest.LacksTurnout()
+		if !contest.HasClosed() {
+			p.Election.Open[contest.Place] = contest.ID
+		}
 	}
 	p.Number, p.Sites, p.SitesAsOf, job.Turnout = contests[0].Number, lead.Sites, lead.SitesAsOf, p.Job.GetTurnout()
 	if err := p.SetJob(job); err != nil || marked == p.Election.Marked {
@@ -188,15 +191,4 @@ func contestStatus(contest election.Contest, row *Poll) ContestStatus {
 		s.Voters, s.Plan, s.Wording = int(row.Job.Voters()), plan.Poll{}, Wording{} // which the page would be sent for each, every few seconds
 	}
 	return s
-}
-
-// inviteNewLinks is [store.Messages.InviteNewLink] for a standing roll, and for each of its elections that is open.
-func inviteNewLinks(tx *store.Tables, front *Poll, first uint32) error {
-	rows, err := tx.Polls.OnRoll(front)
-	for _, p := range rows {
-		if p.IsElection && p.Number != 0 && !p.HasClosed() {
-			err = cmp.Or(err, tx.Messages.InviteNewLink(p, first))
-		}
-	}
-	return cmp.Or(err, tx.Messages.InviteNewLink(front, first))
 }

@@ -40,7 +40,11 @@ func (d *Desk) WriteVoters(w io.Writer, id string, voters []Voter) error {
 	}
 	rows := [][]string{{"number", "name", "email", "weight", "group", "voted", "message", "state", "detail"}}
 	for _, v := range voters {
-		rows = append(rows, append(cellsOf(v.Member, p.Form().Decimals), v.HasVoted(), v.Message.Kind, v.Message.State, roll.EscapeFormula(v.Message.Detail)))
+		hasVoted := v.HasVoted()
+		if p.IsRoll { // in which nobody votes
+			hasVoted = ""
+		}
+		rows = append(rows, append(cellsOf(v.Member, p.Form().Decimals), hasVoted, v.Message.Kind, v.Message.State, roll.EscapeFormula(v.Message.Detail)))
 	}
 	return WriteCSV(w, withProfiles(rows, func(i int) Member { return voters[i].Member }))
 }

@@ -1,6 +1,7 @@
 package organiser
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"runtime"
@@ -113,8 +114,9 @@ func (d *Desk) handOut(i *issuer, voters []Voter, by road) ([]linkedVoter, error
 	}
 	voters = slices.DeleteFunc(slices.Clone(voters), func(v Voter) bool { return v.Proxy.Given })
 	var whose []string
+	var ids []uint32
 	for _, v := range voters {
-		whose = append(whose, v.Label())
+		whose, ids = append(whose, v.Label()), append(ids, v.ID)
 		for _, giver := range v.Holds { // whose votes the link has too
 			whose = append(whose, giver.Label())
 		}
@@ -126,7 +128,10 @@ func (d *Desk) handOut(i *issuer, voters []Voter, by road) ([]linkedVoter, error
 	if mostNamed := 20; len(whose) > mostNamed {
 		whose = append(whose[:mostNamed], fmt.Sprintf("and %d more", len(whose)-mostNamed))
 	}
-	if err := d.db.Transact(func(tx *store.Tables) error { return d.log(tx, i.Poll, string(by), counts, strings.Join(whose, "; ")) }); err != nil {
+	err = d.db.Transact(func(tx *store.Tables) error {
+		return cmp.Or(d.log(tx, i.Poll, string(by), counts, strings.Join(whose, "; ")), tx.NewLinks.Given(i.Poll, ids...))
+	})
+	if err != nil {
 		return nil, err
 	}
 	return i.linked(voters), nil

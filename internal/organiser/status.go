@@ -57,6 +57,11 @@ type Status struct {
 	Fee uint64 `json:"fee,string"`
 
 	Turnout
+	// ToVote is how many members an open poll is still waiting for. Some may have voted in part.
+	ToVote int `json:"to_vote"`
+	// AwaitingLinks is how many members of a standing roll have a new link that is not on its way to them.
+	AwaitingLinks int `json:"awaiting_links,omitempty"`
+
 	Groups       []Turnout `json:"groups,omitempty"`
 	MinBallots   uint32    `json:"min_ballots,omitempty"`
 	GroupMinimum uint32    `json:"group_minimum,omitempty"`
@@ -142,6 +147,9 @@ func (d *Desk) summaries(polls []*Poll, err error) ([]Status, error) {
 	for i, p := range polls {
 		all[i] = summaryOf(p)
 		all[i].Presence, all[i].Danger = d.lookout.report(p)
+		if p.IsRoll && err == nil {
+			all[i].AwaitingLinks, err = d.db.NewLinks.CountAwaited(p)
+		}
 		if p.Standing != nil && !p.LacksHistory() {
 			shifts, unread := d.db.History.Shifts(p)
 			all[i].Voters, err = standingVoters(p, shifts), cmp.Or(err, unread)
@@ -169,6 +177,7 @@ func (d *Desk) Status(id string) (Status, error) {
 		size += b.Size
 		s.Messages[b.State] += b.Size
 		s.Unsent += b.Unsent
+		s.ToVote += b.ToVote
 		s.Progress.Add(b.Progress)
 		s.Weighted = s.Weighted || b.IsWeighted
 	}
@@ -177,6 +186,9 @@ func (d *Desk) Status(id string) (Status, error) {
 	if p.Stage() == Voting {
 		takes, warning, unread := d.Outbox.Forecast(s.Progress.ToInvite+s.Progress.Inviting, time.UnixMilli(s.ClosesMs))
 		s.SendingMs, s.MailWarning, err = takes.Milliseconds(), warning, cmp.Or(err, unread)
+	}
+	if p.Standing != nil && p.Stage() == Voting && err == nil {
+		s.AwaitingLinks, err = d.db.NewLinks.CountAwaited(p)
 	}
 	if p.Standing != nil {
 		shifts, unread := d.db.History.Shifts(p)
@@ -190,6 +202,7 @@ func (d *Desk) Status(id string) (Status, error) {
 	}
 	c.Counted = p.CountIn(p.Job)
 	s.Voters += c.Unlisted() // they can vote, though this store cannot name them
+	s.ToVote = s.Voters - s.Voted
 	if p.Issuing == nil {
 		s.Spare = c.Spare()
 	}

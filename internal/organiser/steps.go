@@ -204,9 +204,5 @@ func enterSteps(tx *store.Tables, p *Poll, registrar ed25519.PrivateKey, a *roll
 	if err := cmp.Or(tx.Polls.SetAdmitted(a.Admitted), tx.Signins.Keep(p, a.Members[first:a.Entered]), tx.Members.Put(p, a.Members[first:a.Entered])); err != nil {
 		return err
 	}
-	recipient := a.Members[first].ID
-	if proxy := a.Members[first].Proxy; proxy.Given {
-		recipient = proxy.Holder
-	}
-	return cmp.Or(takeUpLinks(tx, p, registrar), inviteNewLinks(tx, p, recipient))
+	return cmp.Or(takeUpLinks(tx, p, registrar), deliverNewLinks(tx, p, a.Members[first:a.Entered], a.File != ""))
 }

@@ -16,8 +16,9 @@ import (
 var Selections = map[string]func(Voter) bool{
 	"all":        func(Voter) bool { return true },
 	"voted":      func(v Voter) bool { return v.Voted || v.OnPaper },
-	"not-voted":  func(v Voter) bool { return v.HasVoted() == "no" },
+	"not-voted":  func(v Voter) bool { return v.HasVoted() == "no" || (v.Voted && v.Unfinished) },
 	"no-address": func(v Voter) bool { return v.Email == "" },
+	"new-link":   func(v Voter) bool { return v.AwaitsLink },
 	"failed":     func(v Voter) bool { return v.Message.State == "failed" },
 }
 
@@ -30,6 +31,9 @@ func (d *Desk) Voters(id, selection, search string) ([]Voter, error) {
 	p, err := d.db.Polls.Get(id)
 	if err != nil {
 		return nil, err
+	}
+	if p.IsRoll && strings.HasSuffix(selection, "voted") {
+		return nil, Problem("Members vote in a roll's polls, and not in the roll. List the voters of one of those.")
 	}
 	voters, err := d.db.Voters.All(id)
 	if err != nil {
@@ -45,7 +49,7 @@ func (d *Desk) Voters(id, selection, search string) ([]Voter, error) {
 	err = cmp.Or(err, unread)
 	for i, v := range voters {
 		_, voters[i].OnPaper = slices.BinarySearch(struck, v.Serial)
-		voters[i].Unread = lacksSome && !v.Voted
+		voters[i].Unread, voters[i].Unfinished = lacksSome && !v.Voted, v.Unfinished && !p.IsRoll && !p.HasClosed()
 		voters[i].Revoked = !v.Left && p.LacksLink(v.Member) && !p.Issuing.IsReplacing(v.Serial)
 	}
 	search = records.Searchable(strings.TrimSpace(search))

@@ -698,6 +698,8 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [The libraries guessed whether a contest counts weights](libraries-guessed-unweighted.md)
 - [A double click checked a member in and out again](double-click-checks-in-and-out.md)
 - [A proxy was taken from a namesake](proxy-from-a-namesake.md)
+- [A member who had voted in one contest was not reminded, and got no new link](half-voted-member-gets-no-new-link.md)
+- [Givers were left with dead links, and holders without their proxies, and nobody was told](givers-left-with-dead-links.md)
 
 ## Reviews of the fixes
 

@@ -404,10 +404,12 @@ func votersCommand(kind string) *cobra.Command {
 		Example: `  quorumglass poll voters 7 --only not-voted
   quorumglass poll voters 7 --only no-address --letters letters.html`,
 	}
+	selections := "all, voted, not-voted"
 	if o.isForRoll {
+		selections = "all"
 		cmd.Use, cmd.Short, cmd.Example = "voters ROLL", "List a standing roll's members, or write letters or a mail merge", "  quorumglass roll voters 7 --csv"
 	}
-	cmd.Flags().StringVar(&selection, "only", "all", "list these voters: all, voted, not-voted, no-address, or failed, whose message was refused")
+	cmd.Flags().StringVar(&selection, "only", "all", "list these voters: "+selections+", no-address, or failed, whose message was refused")
 	// Gives a file for a spreadsheet. Off, because a terminal wants text. Turn it on to save the list. Not
 	// measured, and no journal entry.
 	cmd.Flags().BoolVar(&asCSV, "csv", false, "list them as CSV")
@@ -456,10 +458,14 @@ func (v turnoutView) MarshalJSON() ([]byte, error) {
 		type voter struct {
 			organiser.Voter
 			Weight json.Number `json:"weight"`
+			// Voted is nil on a roll, in which nobody votes.
+			Voted *bool `json:"voted,omitempty"`
 		}
 		listed := make([]voter, len(v.listed))
 		for i, one := range v.listed {
-			listed[i] = voter{one, resultview.Weighed(one.Weight, s.Decimals)}
+			if listed[i] = (voter{Voter: one, Weight: resultview.Weighed(one.Weight, s.Decimals)}); !s.IsRoll {
+				listed[i].Voted = &one.Voted
+			}
 		}
 		fields["listed"] = listed
 	}
@@ -471,10 +477,16 @@ func (v turnoutView) WriteText(w io.Writer) {
 	s := v.status
 	if len(v.listed) > 0 {
 		display.Table(w, func(w io.Writer) {
-			fmt.Fprintln(w, "NAME\tEMAIL\tGROUP\tVOTED\tLATEST MESSAGE")
+			ofAPoll := func(cell string) string {
+				if s.IsRoll {
+					return ""
+				}
+				return cell + "\t"
+			}
+			fmt.Fprintf(w, "NAME\tEMAIL\tGROUP\t%sLATEST MESSAGE\n", ofAPoll("VOTED"))
 			for _, voter := range v.listed {
 				m := voter.Message
-				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s %s %s\n", nameOf(voter.Voter), display.Plain(voter.Email), display.Plain(voter.Group), voter.HasVoted(), m.Kind, m.State, display.Plain(m.Detail))
+				fmt.Fprintf(w, "%s\t%s\t%s\t%s%s %s %s\n", nameOf(voter.Voter), display.Plain(voter.Email), display.Plain(voter.Group), ofAPoll(voter.HasVoted()), m.Kind, m.State, display.Plain(m.Detail))
 			}
 		})
 		fmt.Fprintln(w)

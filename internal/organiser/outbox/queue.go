@@ -47,7 +47,7 @@ func (o *Outbox) Resend(id string, voter uint32) error {
 			return err
 		case v.Proxy.Given:
 			return store.ErrProxyGiven
-		case v.Voted && len(v.Holds) == 0 && !p.MayVoteAgain():
+		case v.Voted && !v.Unfinished && !p.MayVoteAgain():
 			return problem.Problem("They have voted, so nothing was sent.")
 		case v.Email == "":
 			return problem.Problem("They have no address, so nothing was sent.")

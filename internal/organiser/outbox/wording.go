@@ -106,7 +106,12 @@ func Compose(p *store.Poll, links Links, waiting store.Waiting, v store.Voter) p
 	text, language := TextFor(p, waiting.Kind, v.Language)
 	words := WordsFor(p, language)
 	if len(v.Holds) > 0 {
+		// A mail program folds messages with one subject together, and shows the first.
+		text.Subject = fmt.Sprintf("%s (%d) · %s", words.WithProxies, len(v.Holds), text.Subject)
 		text.Body = words.Holds + "\n" + givers + "\n\n" + text.Body
+	}
+	if v.Voted {
+		text.Body = strings.ReplaceAll(text.Body, words.NotVoted, words.NotFinished)
 	}
 	if v.Generation > 0 {
 		text.Body = words.NewLink + "\n\n" + text.Body

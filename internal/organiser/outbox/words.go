@@ -25,6 +25,8 @@ type Words struct {
 	InvitationSubject, ReminderSubject, RollSubject         string
 	Dear, Invites, Secret, VoteHere, NotVoted, EveryVote    string
 	Opens, Closes, Yours, Second, Questions, NewLink, Holds string
+	// NotFinished takes the place of NotVoted for one who has voted in part. WithProxies begins the subject for a holder.
+	NotFinished, WithProxies string
 	// One of these goes where Secret has {opened}.
 	OnlyTotals, ExceptRankings, Rankings string
 	// These stand in for a name, an organiser and a contact that are missing.

@@ -16,14 +16,18 @@ type VoterCount struct {
 	Group, State string
 	// Unsent counts those whose latest message was still waiting when the poll closed.
 	Size, Unsent int
-	IsWeighted   bool
-	Progress     Progress
+	// ToVote have yet to vote, or to finish.
+	ToVote     int
+	IsWeighted bool
+	Progress   Progress
 }
 
 // voterCounts spares a status from reading a large roll whole. It is only in memory: temporary triggers drop the
 // counts of each run that a write touches. It is used only by whoever holds the store's one connection.
 type voterCounts struct {
 	runs map[int64]map[pollOnRoll][]VoterCount
+	// queries has the one that each poll was counted by, which changes when one of its contests closes.
+	queries map[pollOnRoll]string
 	// dataVersion is SQLite's, which moves when another process writes.
 	dataVersion int64
 	// isWatching says that the connection has the triggers.
@@ -39,7 +43,9 @@ type pollOnRoll struct {
 func (c *voterCounts) attach(conn *sqlite3.Conn) error {
 	c.isWatching = false
 	return conn.CreateFunction("forget_count", 1, sqlite3.DIRECTONLY, func(_ sqlite3.Context, id ...sqlite3.Value) {
-		delete(c.runs, id[0].Int64()/runLength)
+		if id[0].Type() != sqlite3.NULL {
+			delete(c.runs, id[0].Int64()/runLength)
+		}
 	})
 }
 
@@ -53,9 +59,9 @@ func watch(table, query string) string {
 }
 
 // A REPLACE fires no trigger for the row that it deletes, so these tables must take none.
-var countTriggers = watch("members", "SELECT forget_count(%s.id)") +
+var countTriggers = watch("members", "SELECT forget_count(%[1]s.id), forget_count(%[1]s.holder)") +
 	watch("messages", "SELECT forget_count(%s.voter)") +
-	watch("turnout", "SELECT forget_count(id) FROM members WHERE roll IN (SELECT id FROM rolls) AND serial = %s.serial")
+	watch("turnout", "SELECT forget_count(id), forget_count(holder) FROM members WHERE roll IN (SELECT id FROM rolls) AND serial = %s.serial")
 
 // dropUnwatched forgets everything if there may have been a write that no trigger saw.
 func (c *voterCounts) dropUnwatched(ctx context.Context, conn *sql.Conn) error {
@@ -64,7 +70,7 @@ func (c *voterCounts) dropUnwatched(ctx context.Context, conn *sql.Conn) error {
 		return err
 	}
 	if !c.isWatching || seen != c.dataVersion {
-		c.runs = map[int64]map[pollOnRoll][]VoterCount{}
+		c.runs, c.queries = map[int64]map[pollOnRoll][]VoterCount{}, map[pollOnRoll]string{}
 	}
 	if !c.isWatching {
 		_, err := conn.ExecContext(ctx, countTriggers)
@@ -73,11 +79,12 @@ func (c *voterCounts) dropUnwatched(ctx context.Context, conn *sql.Conn) error {
 	return nil
 }
 
+// countRun takes two of the [conditions].
 const countRun = `
-	SELECT grouping, iif(mailed, ifnull(state, 'none'), 'no-address'), count(*), count(*) FILTER (WHERE detail = ?4), max(weight != 1),
-		sum(mailed AND sent), sum(mailed AND invited), sum(mailed AND NOT invitations AND NOT voted),
-		sum(mailed AND inviting AND NOT invited AND NOT voted), sum(mailed AND NOT invited AND voted), sum(mailed AND reminding AND NOT voted)
-	FROM (SELECT grouping, weight, email != '' AS mailed, voted, max(m.id) AS latest,
+	SELECT grouping, iif(mailed, ifnull(state, 'none'), 'no-address'), count(*), count(*) FILTER (WHERE detail = ?4), max(weight != 1), sum(unfinished OR NOT voted),
+		sum(mailed AND sent), sum(mailed AND invited), sum(mailed AND NOT invitations AND needs_link),
+		sum(mailed AND inviting AND NOT invited AND needs_link), sum(mailed AND NOT invited AND NOT needs_link), sum(mailed AND reminding AND unfinished)
+	FROM (SELECT grouping, weight, email != '' AS mailed, voted, %s AS unfinished, %s AS needs_link, max(m.id) AS latest,
 			count(*) FILTER (WHERE state = 'sent') AS sent,
 			count(*) FILTER (WHERE kind = ?5) AS invitations,
 			count(*) FILTER (WHERE kind = ?5 AND state = 'sent') AS invited,
@@ -89,7 +96,7 @@ const countRun = `
 
 func (c *VoterCount) fields() []any {
 	p := &c.Progress
-	return []any{&c.Group, &c.State, &c.Size, &c.Unsent, &c.IsWeighted, &p.Reached, &p.Invited, &p.ToInvite, &p.Inviting, &p.NotNeeded, &p.Reminding}
+	return []any{&c.Group, &c.State, &c.Size, &c.Unsent, &c.IsWeighted, &c.ToVote, &p.Reached, &p.Invited, &p.ToInvite, &p.Inviting, &p.NotNeeded, &p.Reminding}
 }
 
 // CountVoters counts a poll's present members. Those who are alike may be in several counts.
@@ -107,12 +114,19 @@ func (s *Store) CountVoters(p *Poll) (all []VoterCount, err error) {
 	if err := conn.QueryRowContext(ctx, "SELECT ifnull(max(id), -1) FROM members WHERE roll = ?", p.rollID).Scan(&last); err != nil {
 		return nil, err
 	}
-	query, err := conn.PrepareContext(ctx, countRun)
+	is, key := conditionsOf(p), pollOnRoll{p.ID, p.rollID}
+	if text := fmt.Sprintf(countRun, is.unfinished, is.needsLink); text != c.queries[key] {
+		c.queries[key] = text
+		for _, run := range c.runs {
+			delete(run, key)
+		}
+	}
+	query, err := conn.PrepareContext(ctx, c.queries[key])
 	if err != nil {
 		return nil, err
 	}
 	defer query.Close()
-	for run, key := int64(0), (pollOnRoll{p.ID, p.rollID}); run*runLength <= last; run++ {
+	for run := int64(0); run*runLength <= last; run++ {
 		if c.runs[run] == nil {
 			c.runs[run] = map[pollOnRoll][]VoterCount{}
 		}
@@ -134,13 +148,13 @@ func (s *Store) CountVoters(p *Poll) (all []VoterCount, err error) {
 type Progress struct {
 	// Reached have been sent a message of any kind.
 	Reached int `json:"reached"`
-	// Invited have been sent an invitation. Of the rest who have not voted, ToInvite have none queued, and Inviting have one waiting.
+	// Invited have been sent an invitation. Of the rest who need their link, ToInvite have none queued, and Inviting have one waiting.
 	Invited  int `json:"invited"`
 	ToInvite int `json:"to_invite"`
 	Inviting int `json:"inviting"`
-	// NotNeeded voted before any invitation went.
+	// NotNeeded finished before any invitation went.
 	NotNeeded int `json:"not_needed"`
-	// Reminding have not voted, and have a reminder waiting.
+	// Reminding have not finished, and have a reminder waiting.
 	Reminding int `json:"reminding"`
 }
 

@@ -1,12 +1,9 @@
 package store
 
 import (
-	"slices"
-
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
 // An Election is what only an election's own row has. Each of its contests has a row too, which is PartOf it.
@@ -18,6 +15,8 @@ type Election struct {
 	// Marked is the sum of its contests' when their turnout was last joined, and Unread says that some lack voters still.
 	Marked uint32 `json:"marked,omitempty"`
 	Unread bool   `json:"unread,omitempty"`
+	// Open has by place the id of each contest that has yet to close, and is empty at the others' places.
+	Open []string `json:"open,omitempty"`
 	// Outsiders is how many members may vote in no contest.
 	Outsiders int `json:"outsiders,omitempty"`
 	// Rendered tells the contests' ends that its saved result is of.
@@ -43,16 +42,10 @@ func (e Election) Ballot() *api.Election {
 
 // Admission returns a function that says whether a member's groups may vote in a poll, or in any contest of an election.
 func (p *Poll) Admission() func(group string) bool {
-	specs, known := []*api.JobSpec{p.Job.Spec()}, map[string]bool{}
-	if p.IsElection {
-		specs = nil
-		for _, contest := range p.Election.Ballot().Contests {
-			specs = append(specs, &api.JobSpec{Breakdowns: p.Job.Spec().GetBreakdowns(), Electorate: &api.Electorate{Limits: contest.Limits}})
-		}
-	}
+	b, known := ballotOf(p), map[string]bool{}
 	return func(group string) bool {
 		if _, ok := known[group]; !ok {
-			known[group] = slices.ContainsFunc(specs, roll.Voter{Group: group}.IsAdmitted)
+			known[group] = len(b.contestsOf(group)) > 0
 		}
 		return known[group]
 	}

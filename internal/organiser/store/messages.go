@@ -1,9 +1,6 @@
 package store
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // Messages has each message that was queued for a voter, and what became of it.
 type Messages struct{ s source }
@@ -46,7 +43,7 @@ func (t Messages) QueueInvitations(p *Poll) error {
 	if err != nil {
 		return err
 	}
-	_, err = t.queue(p.ID, KindInvitation, unvoted, neverInvited, KindInvitation)
+	_, err = t.queue(p.ID, KindInvitation, neverInvited+" AND "+conditionsOf(p).needsLink, KindInvitation)
 	return err
 }
 
@@ -58,9 +55,21 @@ func (t Messages) InviteNewLink(p *Poll, voter uint32) error {
 	return t.hurry(p.ID, voter)
 }
 
+// InviteThoseOnceMailed has a standing roll send these members' new links, if any of its polls has mailed them an earlier one and none is sending this.
+func (t Messages) InviteThoseOnceMailed(front *Poll, members []uint32) error {
+	const anyMessage = "SELECT 1 FROM polls p CROSS JOIN messages o INDEXED BY messages_by_voter ON o.poll = p.id AND o.voter = v.id WHERE p.roll = v.roll"
+	_, err := t.queue(front.ID, KindInvitation, `v.id IN (SELECT value FROM json_each(?)) AND v.holder IS NULL
+		AND EXISTS (`+anyMessage+" AND o.serial != v.serial) AND NOT EXISTS ("+anyMessage+" AND o.serial = v.serial)", asJSON(members))
+	return err
+}
+
 // InviteAgain queues one voter's invitation, unless they have a message waiting.
 func (t Messages) InviteAgain(poll string, voter uint32) error {
-	if _, err := t.queue(poll, KindInvitation, anyVote, "v.id = ? AND ifnull(m.state, '') != 'waiting'", voter); err != nil {
+	is, err := conditionsIn(t.s, poll)
+	if err != nil {
+		return err
+	}
+	if _, err := t.queue(poll, KindInvitation, "v.id = ? AND ifnull(m.state, '') != 'waiting' AND "+is.admitted, voter); err != nil {
 		return err
 	}
 	return t.hurry(poll, voter)
@@ -73,42 +82,25 @@ func (t Messages) hurry(poll string, voter uint32) error {
 
 // QueueReminders passes over a voter who has no vote left to cast, or has a message waiting, or whose address was refused. It returns how many it queued.
 func (t Messages) QueueReminders(poll string) (int64, error) {
-	return t.queue(poll, KindReminder, unvoted, "ifnull(m.state, '') NOT IN ('waiting', 'failed')")
-}
-
-// These say of which votes a message tells.
-const anyVote, unvoted = "true", "NOT v.voted"
-
-// queue adds a message for the voters v who have an address and meet a condition, in which m is their latest message.
-// They must also have a vote of some sort in the poll, which may be their own or a proxy.
-func (t Messages) queue(poll, kind, vote, condition string, args ...any) (int64, error) {
-	if err := t.skipUsedIDs(); err != nil {
-		return 0, err
-	}
-	outsiders, err := t.outsiders(poll)
+	is, err := conditionsIn(t.s, poll)
 	if err != nil {
 		return 0, err
 	}
-	vote += " AND v.grouping NOT IN (SELECT value FROM json_each(?3) WHERE value IS NOT NULL)"
+	return t.queue(poll, KindReminder, "ifnull(m.state, '') NOT IN ('waiting', 'failed') AND "+is.unfinished)
+}
+
+// queue adds a message for the voters v who have an address and meet a condition, in which m is their latest message.
+func (t Messages) queue(poll, kind, condition string, args ...any) (int64, error) {
+	if err := t.skipUsedIDs(); err != nil {
+		return 0, err
+	}
 	result, err := t.s.Exec(`INSERT INTO messages (kind, poll, voter, serial)
 		SELECT ?1, v.poll, v.id, v.serial FROM voters v LEFT JOIN messages m ON m.id = (`+latestMessage+`)
-		WHERE v.poll = ?2 AND v.email != ''
-			AND (`+vote+` OR v.id IN (SELECT holder FROM voters v WHERE poll = ?2 AND holder IS NOT NULL AND `+vote+`))
-			AND `+condition+` ORDER BY v.id`, append([]any{kind, poll, asJSON(outsiders)}, args...)...)
+		WHERE v.poll = ?2 AND v.email != '' AND `+condition+` ORDER BY v.id`, append([]any{kind, poll}, args...)...)
 	if err != nil {
 		return 0, err
 	}
 	return result.RowsAffected()
-}
-
-// outsiders returns the groups that a contest or a whole election does not admit, who get none of its mail.
-func (t Messages) outsiders(poll string) ([]string, error) {
-	p, err := Polls(t).Get(poll)
-	if err != nil || (p.Job.Spec().GetElectorate() == nil && !p.IsElection) {
-		return nil, err
-	}
-	groups, err := column[string](t.s, "SELECT DISTINCT grouping FROM members WHERE roll = ?", p.rollID)
-	return slices.DeleteFunc(groups, p.Admission()), err
 }
 
 // skipUsedIDs moves the messages' ids on to the time. A Message-ID is made from one, and a mailbox drops what it takes

@@ -90,7 +90,7 @@ type Archive struct {
 // LacksRelease reports whether the file is from before its result's release.
 func (a *Archive) LacksRelease() bool { return a.Released && a.Stale && a.Path != "" }
 
-// A Reminder goes to all who have an address and have not voted when it falls due.
+// A Reminder goes to all who have an address and have not finished voting when it falls due.
 type Reminder struct {
 	DueMs int64 `json:"due_ms"`
 	// Done is set once it has queued its messages, or was Missed because the poll closed first.

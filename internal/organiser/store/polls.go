@@ -173,7 +173,7 @@ func (s *Store) Delete(id string, check func(*Tables, []*Poll) error) error {
 		if err := exec(tx, eraseDetails, id); err != nil {
 			return err
 		}
-		return exec(tx, dropStrayAttendance+dropStraySuccessions+"DELETE FROM rolls WHERE id NOT IN (SELECT roll FROM polls)")
+		return exec(tx, dropStrays+"DELETE FROM rolls WHERE id NOT IN (SELECT roll FROM polls)")
 	})
 	if err != nil {
 		return err

@@ -64,7 +64,8 @@ const successionsSchema = `
 	CREATE TABLE IF NOT EXISTS successions (
 		front TEXT, until INTEGER, id INTEGER, name TEXT NOT NULL, PRIMARY KEY (front, until, id)) WITHOUT ROWID;`
 
-const dropStraySuccessions = "DELETE FROM main.successions WHERE front NOT IN (SELECT id FROM main.polls);"
+// dropStrays is for the rows that go with a standing roll, once that is gone.
+const dropStrays = "DELETE FROM main.successions WHERE front NOT IN (SELECT id FROM main.polls);" + dropStrayAttendance + dropStrayNewLinks
 
 // signinsSchema ties each link to the account that first signed in for it. Its rows are keyed digests that refer to no
 // other table, so they outlast a restore or the import of a register, and tell nothing once the roll's key is gone.
@@ -82,7 +83,7 @@ var replacedTables = []string{"settings", "rolls", "members", "register_files", 
 const joinTables = `
 	INSERT INTO main.history SELECT * FROM backup.history WHERE true
 		ON CONFLICT DO UPDATE SET (since, weight, grouping) = (excluded.since, excluded.weight, excluded.grouping) WHERE excluded.since > since;
-	INSERT OR IGNORE INTO main.successions SELECT * FROM backup.successions;` + joinAttendance + joinActions
+	INSERT OR IGNORE INTO main.successions SELECT * FROM backup.successions;` + joinAttendance + joinNewLinks + joinActions
 
 // sealedColumns is by table.
 var sealedColumns = map[string]string{"settings": "value", "rolls": "registrar", "results": "content"}

@@ -1,6 +1,9 @@
 package store
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A Waiting is a message that is yet to go.
 type Waiting struct {
@@ -52,7 +55,10 @@ func (t Messages) Mark(poll string, m Waiting, state, detail string, when time.T
 	if err != nil || state != "sent" {
 		return err
 	}
-	return t.NoteSending(m, when)
+	// The message may be deleted with its poll, and the roll must not then take the link for unsent.
+	err = exec(t.s, `UPDATE new_links SET given = made WHERE id = (SELECT voter FROM messages WHERE id = ? AND serial = ?)
+		AND front IN (SELECT id FROM polls WHERE roll = (SELECT roll FROM polls WHERE id = ?))`, m.ID, m.Serial, poll)
+	return cmp.Or(err, t.NoteSending(m, when))
 }
 
 // Day is the span of a provider's limit. It is any 24 hours, and not the calendar's.

@@ -69,6 +69,7 @@ func (s *Store) setUp(conn *sqlite3.Conn) error {
 	return errors.Join(
 		conn.Exec(fmt.Sprintf(pragmas, busyWait.Milliseconds())),
 		s.counts.attach(conn),
+		attachContestsOf(conn),
 		conn.CreateFunction("seal", 1, sqlite3.DIRECTONLY, s.withKey(seal)),
 		conn.CreateFunction("unseal", 1, sqlite3.DIRECTONLY, s.withKey((*vault.Key).Unseal)))
 }
@@ -143,7 +144,7 @@ func (s *Store) upgrade(tx *sql.Tx) error {
 		err = createTables(tx)
 	}
 	if err == nil {
-		_, err = tx.Exec(sendingsSchema + historySchema + successionsSchema + actionsSchema + staffSchema + attendanceSchema + signinsSchema)
+		_, err = tx.Exec(sendingsSchema + historySchema + successionsSchema + actionsSchema + staffSchema + attendanceSchema + newLinksSchema + signinsSchema)
 	}
 	if err == nil {
 		err = migrateDepartures(tx)

@@ -21,6 +21,7 @@ type Tables struct {
 	Actions    Actions
 	Staff      Staff
 	Attendance Attendance
+	NewLinks   NewLinks
 }
 
 // A source is the database or a transaction.
@@ -32,7 +33,7 @@ type source interface {
 }
 
 func tablesOf(s source) *Tables {
-	return &Tables{Settings{s}, Polls{s}, Files{s}, Members{s}, Voters{s}, Turnout{s}, History{s}, Messages{s}, Signins{s}, Actions{s}, Staff{s}, Attendance{s}}
+	return &Tables{Settings{s}, Polls{s}, Files{s}, Members{s}, Voters{s}, Turnout{s}, History{s}, Messages{s}, Signins{s}, Actions{s}, Staff{s}, Attendance{s}, NewLinks{s}}
 }
 
 // Transact makes all of some changes, or none.

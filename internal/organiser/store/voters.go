@@ -10,7 +10,9 @@ import (
 // A Voter belongs to a launched poll.
 type Voter struct {
 	Member
-	Voted bool `json:"voted"`
+	// Voted is true after any one contest. Unfinished says that they have one left to cast, or a proxy.
+	Voted      bool `json:"voted"`
+	Unfinished bool `json:"unfinished,omitempty"`
 	// Revoked says that the desk lacks their present link, and so cannot tell if they have voted. The store does not set it.
 	Revoked bool `json:"revoked,omitempty"`
 	// Unread says that the poll has closed, and the desk lacks some who voted, of whom this may be one. Left says that
@@ -19,6 +21,8 @@ type Voter struct {
 	Left   bool `json:"left,omitempty"`
 	// OnPaper says that they were struck off, having sent a paper ballot. Nor does it set that.
 	OnPaper bool `json:"on_paper,omitempty"`
+	// AwaitsLink says that they have a new link, which has been neither sent nor handed out, and is in no queue.
+	AwaitsLink bool `json:"awaits_link,omitempty"`
 	// Holds has the members whose proxies they hold.
 	Holds []Member `json:"holds,omitempty"`
 	// Message is the latest that was meant for their present link.
@@ -71,10 +75,14 @@ func (t Voters) All(poll string) ([]Voter, error) { return t.where(poll, "") }
 const latestMessage = "SELECT max(id) FROM messages INDEXED BY messages_by_voter WHERE poll = v.poll AND voter = v.id AND serial = v.serial"
 
 func (t Voters) where(poll, condition string, args ...any) ([]Voter, error) {
+	is, err := conditionsIn(t.s, poll)
+	if err != nil {
+		return nil, err
+	}
 	voters, err := list(t.s, func(v *Voter) []any {
 		m := &v.Message
-		return append(fieldsOf(&v.Member), &v.Voted, &m.Kind, &m.State, &m.Detail, &m.TimeMs)
-	}, `SELECT `+memberColumns+`, voted, ifnull(kind, ''), ifnull(state, ''), ifnull(detail, ''), ifnull(time_ms, 0)
+		return append(fieldsOf(&v.Member), &v.Voted, &v.Unfinished, &v.AwaitsLink, &m.Kind, &m.State, &m.Detail, &m.TimeMs)
+	}, `SELECT `+memberColumns+`, voted, `+is.unfinished+`, `+awaitsLink+`, ifnull(kind, ''), ifnull(state, ''), ifnull(detail, ''), ifnull(time_ms, 0)
 		FROM voters v LEFT JOIN messages m ON m.id = (`+latestMessage+`)
 		WHERE v.poll = ? `+condition+` ORDER BY v.id`, append([]any{poll}, args...)...)
 	if err != nil || len(voters) == 0 {

@@ -62,7 +62,7 @@ function deskCard(roll, path) {
 export async function attendanceTab({ poll: roll, path }) {
   const { rule, weighted } = await readAttendance(roll.id);
   const edit = editing(rule, "quorum");
-  const ends = "Everybody is checked out, and every proxy ends. Save the list first, if the minutes need it. Open votes stay open.";
+  const ends = "Everybody is checked out, and every proxy ends. Each giver then needs their new link, since the old one stays dead. Save the list first, if the minutes need it. Open votes stay open.";
   const end = () => confirm("End the meeting?", ends, "End it", () => api("DELETE", `${path}/attendance`).then(() => "The meeting has ended."));
   return h("div.columns",
     h("div.stack", deskCard(roll, path)),

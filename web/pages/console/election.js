@@ -84,7 +84,7 @@ export async function contestWarnings({ id, stage }) {
 /** @param {Context} context */
 export function electionTurnoutTab({ path, latest }) {
   return live(async () => {
-    const [{ id, stage, plan, voters, voted, groups, messages, progress }, contests] = await Promise.all([latest(), get(`${path}/contests`, undefined)]);
+    const [{ id, stage, plan, voters, voted, to_vote, groups, messages, progress }, contests] = await Promise.all([latest(), get(`${path}/contests`, undefined)]);
     const open = stage === "open";
     /** @param {Contest} contest */
     const standing = (contest) => {
@@ -98,7 +98,7 @@ export function electionTurnoutTab({ path, latest }) {
     return [
       tiles(
         [plan.paper ? "Online turnout" : "Turnout", percent(voted, voters), `${number(voted)} of ${count(voters, "member")}, in any contest`],
-        [plan.paper ? "No online vote" : open ? "Yet to vote" : "Did not vote", number(voters - voted), h("a", { href: `#/poll/${id}/voters/not-voted` }, "See who")],
+        [open ? `Yet to vote or to finish${plan.paper ? " online" : ""}` : plan.paper ? "No online vote" : "Did not vote", number(open ? to_vote : voters - voted), h("a", { href: `#/poll/${id}/voters/not-voted` }, "See who")],
         ["Reached by email", number(progress.reached), `${number(messages?.waiting)} waiting, ${number(messages?.failed)} refused`]),
       card("Turnout by contest", h("span.muted.small", `Each is ${plan.paper ? "online, and " : ""}of those who may vote in it`),
         h("div.contest-rows", { id: "turnout" }, table("Contests", [["Contest", contestName], ["Turnout", turnoutOf, ".turnout-column"], ["State", standing, ".end"]], contests, ""))),

@@ -86,11 +86,11 @@ function sendingState({ id, inviting, paused, voters, messages, progress, sendin
 }
 
 function reminders(poll, mail, path, test) {
-  const { inviting, reminders, voters, voted, closes_ms, progress: { reminding } } = poll;
+  const { inviting, reminders, to_vote, closes_ms, progress: { reminding } } = poll;
   if (!inviting && !mail.tested) return h("p.muted", "Send a test message first.");
   const set = (due_ms) => api("POST", `${path}/reminders`, { due_ms });
   const uninvited = !inviting && (!poll.roll || poll.is_election) && notice("warn", "No invitation has gone from here", "Unless voters had their links in another way, this would be the first that they hear of the poll. Send the invitations first.");
-  const asked = [uninvited, h("p", `${count(voters - voted, "voter has", "voters have")} not voted. Each who has an address gets their link.`)];
+  const asked = [uninvited, h("p", `${count(to_vote, "voter has", "voters have")} not voted${poll.roll ? ", or not finished" : ""}. Each who has an address gets their link.`)];
   const now = () => confirm("Send a reminder now?", asked, uninvited ? "Send it all the same" : "Send the reminder", () => set());
   const sendTest = () => api("POST", `${path}/reminder`, test.to).then(closeDialog).then(() => `A test of the reminder was sent to ${test.to}.`);
   const preview = () => dialog("Test the reminder", form("send-test-reminder", "Send it to me", sendTest, editing(test, "preview").text("to", "Your own address", "", { type: "email", required: true })));

@@ -12,6 +12,7 @@ import { invitationsTab } from "./invitations.js";
 import { launchTab } from "./launch.js";
 import { logTab } from "./log.js";
 import { meetingTab } from "./meeting.js";
+import { newLinksNotice } from "./newlinks.js";
 import { paperTab } from "./paper.js";
 import { nounOf, stagePill, titleOf } from "./polls.js";
 import { proxiesTab } from "./proxies.js";
@@ -119,6 +120,7 @@ function stateOf(poll) {
     poll.trouble && notice("warn", poll.trouble, "The console keeps trying."),
     poll.mail_trouble && !poll.part_of && notice("warn", "Mail is held up", poll.mail_trouble, " Nobody is lost: their messages are waiting."),
     poll.mail_delay && notice("busy", "Mail is waiting, and will go on by itself", poll.mail_delay),
+    newLinksNotice(poll),
     poll.callback_trouble && notice("warn", "The callback has not been taken", poll.callback_trouble, " The console keeps trying."),
     poll.notice && notice("warn", poll.notice, may("run") && button("dismiss", "", "Dismiss", () => api("DELETE", `polls/${poll.id}/notice`))),
   ];

@@ -11,7 +11,7 @@ import { may } from "./rights.js";
 import { membership } from "./standing.js";
 import { updateButton } from "./update.js";
 
-const selections = { all: "Everyone", "not-voted": "Not voted", voted: "Voted", failed: "Mail refused", "no-address": "No address" };
+const selections = { all: "Everyone", "not-voted": "Not voted", voted: "Voted", failed: "Mail refused", "no-address": "No address", "new-link": "Awaiting a new link" };
 const states = { waiting: ["busy", "waiting"], sent: ["good", "sent"], failed: ["bad", "refused"], dropped: ["plain", "not sent"] };
 
 function delivery({ email, message, revoked, left, proxy }, { roll, is_roll, is_election, part_of }) {
@@ -33,6 +33,11 @@ export const labelOf = ({ name, email, member_no }) => (member_no ? `${name || e
 export const whoCell = ({ name, email, member_no }) =>
   h("div.who", h("strong", quoted(name || email || member_no)), h("span", quoted([(name || email) && member_no, name && email].filter(Boolean).join(" · "))));
 
+function voteOf({ voted, unfinished, holds, on_paper, revoked, unread }) {
+  if (voted && unfinished) return h("span.pill.warn", holds ? "More to cast" : "Voted in part");
+  return voted || on_paper ? h("span.pill.good", voted ? "Voted" : "On paper") : h("span.pill.plain", revoked || unread ? "Not known" : "Not voted");
+}
+
 export function votersTab({ poll, path, latest, detail }) {
   const view = { selection: detail ?? "all", search: "", page: 0 };
   const open = poll.stage === "open" && !poll.part_of;
@@ -43,17 +48,17 @@ export function votersTab({ poll, path, latest, detail }) {
   const list = live(async () => {
     const { total, page, first, voters } = await get(`${path}/voters`, view);
     const last = first + voters.length;
-    const mend = (voter) => (!voter.voted || poll.plan.changes > 0 || poll.is_election) && !voter.revoked && !voter.left && (may("run")
+    const mend = (voter) => (!voter.voted || voter.unfinished || poll.plan.changes > 0 || poll.is_election) && !voter.revoked && !voter.left && (may("run")
       ? button(`voter-${voter.id}`, ".slight", [poll.is_roll || poll.is_election ? "Link or membership…" : "Resend or replace…", labelOf(voter)], () => voterDialog(voter, poll, path, latest))
       : may("help") && voter.email && !voter.proxy && button(`resend-${voter.id}`, ".slight", ["Send the link again", labelOf(voter)], () => sendAgain(voter, path, latest)));
     return [
-      h("div.filters", { role: "group", "aria-label": "Which voters" }, Object.entries(selections).filter(([selection]) => !poll.is_roll || !selection.endsWith("voted")).map(([selection, name]) =>
+      h("div.filters", { role: "group", "aria-label": "Which voters" }, Object.entries(selections).filter(([selection]) => (poll.is_roll ? !selection.endsWith("voted") : selection !== "new-link")).map(([selection, name]) =>
         h("button", { id: `only-${selection}`, onclick: change({ selection, page: 0 }), "aria-pressed": String(selection === view.selection) }, name))),
       h("div.folds", table("Voters", [
         ["Voter", whoCell, ".voter-column"],
         poll.groups && ["Group", ({ group }) => quoted(group ?? ""), ".wide.group-column"],
         poll.weighted && ["Weight", ({ weight }) => weighed(weight, poll.weight_decimals), ".wide"],
-        !poll.is_roll && ["Vote", ({ voted, on_paper, revoked, unread }) => (voted || on_paper ? h("span.pill.good", voted ? "Voted" : "On paper") : h("span.pill.plain", revoked || unread ? "Not known" : "Not voted"))],
+        !poll.is_roll && ["Vote", voteOf],
         ["Latest message", (voter) => delivery(voter, poll)],
         open && [h("span.unseen", "Their link"), mend, ".end"],
       ].filter(Boolean), voters, "Nobody.")),
@@ -72,9 +77,11 @@ export function votersTab({ poll, path, latest, detail }) {
 
 /** Says how a voter gets a new link. */
 async function next(path, email) {
-  let poll = await get(path);
-  if (poll.roll && !poll.is_roll && !poll.is_election) poll = await get(`polls/${poll.roll}`); // which sends the new links
-  return poll.inviting && email ? `Their invitation is waiting${whyWaiting(poll, await get("mail"))}` : "Find them in the list to hand over their link.";
+  const poll = await get(path);
+  // The roll sends the new links, unless an election does.
+  const senders = poll.roll && !poll.is_roll ? [poll.is_election && poll, await get(`polls/${poll.roll}`)] : [poll];
+  const sender = senders.find((one) => one?.inviting || one?.messages?.waiting);
+  return sender && email ? `Their invitation is waiting${whyWaiting(sender, await get("mail"))}` : "Find them in the list to hand over their link.";
 }
 
 function untoldDialog(untold, path) {
