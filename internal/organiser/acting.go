@@ -17,7 +17,7 @@ import (
 
 // As returns the same desk in another person's hands. What it does is logged under their name,
 // and unless their role allows, it gives out no link, changes no roll and makes no backup.
-func (d *Desk) As(who staff.Person) *Desk { return &Desk{d.shared, who} }
+func (d *Desk) As(who staff.Person) *Desk { return &Desk{shared: d.shared, by: who} }
 
 // By is whose hands the desk is in.
 func (d *Desk) By() staff.Person { return d.by }
@@ -44,10 +44,14 @@ func clip(text string, most int) string { return fmt.Sprintf("%.*s", most, text)
 // mostDetail bounds an entry.
 const mostDetail = 4000
 
-// log is for the transaction that does the action. A register has no log, since it has no colleagues and no report.
+// log is for the transaction that does the action, and refuses it to one whose role has changed since they asked.
+// A register has no log, since it has no colleagues and no report.
 func (d *Desk) log(tx *store.Tables, p *Poll, what string, counts actions.Counts, detail string) error {
 	if d.config.Registrar != nil {
 		return nil
+	}
+	if err := d.checkSession(tx); err != nil {
+		return err
 	}
 	return tx.Actions.Append(d.record(p, what, counts), clip(detail, mostDetail))
 }

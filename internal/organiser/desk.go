@@ -69,6 +69,8 @@ type Config struct {
 type Desk struct {
 	*shared
 	by staff.Person
+	// session is the digest of the one that the person has signed in with, if any.
+	session []byte
 }
 
 // shared is the same in everybody's hands.
@@ -151,7 +153,7 @@ func newDesk(config Config, leave func()) (*Desk, error) {
 	case err != nil:
 		return nil, err
 	}
-	d := &Desk{&shared{db: db, archives: backup.ArchivesBeside(config.Path), acting: make(turn, 1), watching: make(chan struct{}, 1), config: config, leave: sync.OnceFunc(leave)}, staff.Local}
+	d := &Desk{shared: &shared{db: db, archives: backup.ArchivesBeside(config.Path), acting: make(turn, 1), watching: make(chan struct{}, 1), config: config, leave: sync.OnceFunc(leave)}, by: staff.Local}
 	d.backups = backup.New(db, d.archives, hasAccount)
 	d.Outbox = outbox.New(outbox.Config{
 		Store: db, Lent: config.Mail, Links: d.linksFor, Explain: Explain,

@@ -29,7 +29,7 @@ func (d *Desk) HasOwner() (bool, error) {
 	return slices.ContainsFunc(team, isOwner), err
 }
 
-// GiveRole takes effect at their next request. With no role they leave the team, and their account is forgotten.
+// GiveRole takes effect at once. With no role they leave the team, and their account is forgotten.
 func (d *Desk) GiveRole(to staff.Person) error {
 	const longestName = 320
 	to.Name = strings.TrimSpace(to.Name)
@@ -43,7 +43,7 @@ func (d *Desk) GiveRole(to staff.Person) error {
 	}
 	return d.db.Transact(func(tx *store.Tables) error {
 		c, err := tx.Staff.Named(to.Name)
-		if err != nil || c.Role == to.Role {
+		if err := cmp.Or(err, d.checkSession(tx)); err != nil || c.Role == to.Role {
 			return err
 		}
 		c.Name, c.Role = cmp.Or(c.Name, to.Name), to.Role
@@ -60,7 +60,7 @@ func (d *Desk) GiveRole(to staff.Person) error {
 		if d.by != staff.Local && !slices.ContainsFunc(team, isOwner) {
 			return Problem("That would leave the console with no owner. Make somebody else one first.")
 		}
-		return d.log(tx, nil, what, actions.Counts{}, "")
+		return d.As(d.by).log(tx, nil, what, actions.Counts{}, "") // who may have changed their own role
 	})
 }
 
@@ -100,6 +100,25 @@ const ErrUnverified = Problem("Your provider does not say that this account's ad
 func (d *Desk) InSession(secret string) (staff.Person, error) {
 	c, err := d.db.Staff.InSession(sessionDigest(secret))
 	return c.Person, err
+}
+
+// AsSignedIn is [Desk.As] for as long as a session lasts, and its person has that role. A request can wait long for its body, or for its turn.
+func (d *Desk) AsSignedIn(who staff.Person, secret string) *Desk {
+	return &Desk{shared: d.shared, by: who, session: sessionDigest(secret)}
+}
+
+// CheckSession refuses a desk from [Desk.AsSignedIn] whose time is over.
+func (d *Desk) CheckSession() error { return d.checkSession(d.db.Tables) }
+
+func (d *Desk) checkSession(tx *store.Tables) error {
+	if d.session == nil {
+		return nil
+	}
+	now, err := tx.Staff.InSession(d.session)
+	if err == nil && now.Person != d.by {
+		return staff.ErrNotAllowed
+	}
+	return err
 }
 
 // SignOut ends one session.

@@ -700,6 +700,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A proxy was taken from a namesake](proxy-from-a-namesake.md)
 - [A member who had voted in one contest was not reminded, and got no new link](half-voted-member-gets-no-new-link.md)
 - [Givers were left with dead links, and holders without their proxies, and nobody was told](givers-left-with-dead-links.md)
+- [A removed owner made themselves owner again](removed-owner-finishes-a-request.md)
 
 ## Reviews of the fixes
 

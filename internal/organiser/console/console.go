@@ -75,7 +75,7 @@ func (c *Console) URL() string {
 	return fmt.Sprintf("http://%s/#token=%s", c.listener.Addr(), c.token)
 }
 
-// NewServer puts no limit on a body's time, since a backup may be large.
+// NewServer puts no limit on a body's whole time, since a backup may be large.
 func NewServer(handler http.Handler) *http.Server {
 	return &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10}
 }

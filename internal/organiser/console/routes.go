@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -107,13 +108,19 @@ func isFile(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, "/files
 // mount is the one way from a request to a route.
 func (c *Console) mount(mux *http.ServeMux, to route) {
 	mux.HandleFunc(to.pattern, func(w http.ResponseWriter, r *http.Request) {
-		who := callerOf(r).Person
+		who := callerOf(r)
+		desk := c.desk.As(who.Person)
+		if c.entrance != nil {
+			desk = c.desk.AsSignedIn(who.Person, who.secret)
+		}
+		body := &watchedBody{ReadCloser: r.Body, connection: http.NewResponseController(w), check: desk.CheckSession}
+		r.Body = body
 		err := who.Need(to.needs)
 		if err == nil {
-			err = to.serve(w, call{r, context.WithoutCancel(r.Context()), r.PathValue("poll"), c.desk.As(who)})
+			err = to.serve(w, call{r, context.WithoutCancel(r.Context()), r.PathValue("poll"), desk})
 		}
 		if err != nil {
-			refuse(w, r, err)
+			refuse(w, r, cmp.Or(body.refusal, err))
 		}
 	})
 }
