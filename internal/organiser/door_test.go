@@ -256,3 +256,20 @@ func TestADoorThatIsCutOffDropsAGatewayThatCameAndWent(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAccountKeepsItsLinkThroughAProxy(t *testing.T) {
+	inClub(t, func(o *office, _ *bubble.Network) {
+		front, ctx := o.makeRollCalmly(), o.Context()
+		door, ann, other := o.doorTo(o.db.Path()), visitor("ann", "ann@example.org"), visitor("other", "ann@example.org")
+		lend := func(meanwhileReplaced uint32) {
+			o.must(o.Delegate(ctx, front, rollchange.Delegation{Giver: "ann@example.org", Holder: "bo@example.org"}))
+			o.must(errors.Join(o.AmendMember(ctx, front, meanwhileReplaced, new(rollchange.Renewal)), o.EndProxies(ctx, front)))
+		}
+		o.admits(door, ann, 0)
+		lend(1) // the holder's link, and so the proxy's too
+		o.bars(door, other, ErrOtherAccount)
+		o.admits(door, ann, 0)
+		lend(0)
+		o.admits(door, other, 0)
+	})
+}

@@ -201,7 +201,7 @@ func enterSteps(tx *store.Tables, p *Poll, registrar ed25519.PrivateKey, a *roll
 	for _, v := range before {
 		p.Standing.Former.Note(v, a.Members[first].Voter)
 	}
-	if err := cmp.Or(tx.Polls.SetAdmitted(a.Admitted), tx.Signins.Keep(p, a.Members[first:a.Entered]), tx.Members.Put(p, a.Members[first:a.Entered])); err != nil {
+	if err := cmp.Or(tx.Polls.SetAdmitted(a.Admitted), tx.Signins.Keep(p, a, a.Members[first:a.Entered]), tx.Members.Put(p, a.Members[first:a.Entered])); err != nil {
 		return err
 	}
 	return cmp.Or(takeUpLinks(tx, p, registrar), deliverNewLinks(tx, p, a.Members[first:a.Entered], a.File != ""))

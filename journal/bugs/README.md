@@ -701,6 +701,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A member who had voted in one contest was not reminded, and got no new link](half-voted-member-gets-no-new-link.md)
 - [Givers were left with dead links, and holders without their proxies, and nobody was told](givers-left-with-dead-links.md)
 - [A removed owner made themselves owner again](removed-owner-finishes-a-request.md)
+- [A proxy freed a member's sign-in](proxy-frees-a-sign-in.md)
 
 ## Reviews of the fixes
 

@@ -36,8 +36,9 @@ type draft struct {
 	// movers is how many of the first changes take a member to other contests. They must not have voted in the guarded polls.
 	movers  int
 	guarded []uint64
-	// named and corrected are as in an [Amendment].
+	// named, corrected and replaces are as in an [Amendment].
 	named, corrected []Member
+	replaces         *uint32
 	// remakes says that the changes are to take the place of ones that this store has missed.
 	remakes bool
 }

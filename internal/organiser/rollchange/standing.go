@@ -21,6 +21,8 @@ type Amendment struct {
 	Named []Member `json:"named,omitempty"`
 	// Corrected keep their links too, and the ledger is told nothing of them.
 	Corrected []Member `json:"corrected_members,omitempty"`
+	// Replaces is the id of the member whose link the organiser asked to have replaced, if any.
+	Replaces *uint32 `json:"replaces,omitempty"`
 	// Predecessors are those whose places pass to others.
 	Predecessors []Member `json:"predecessors,omitempty"`
 	// Admitted is what the open polls' will be, by their ids.
@@ -89,7 +91,7 @@ func (d *draft) editStanding() error {
 	if d.Renew != nil {
 		member, err := d.directory.find(d.Renew.Who)
 		if err == nil {
-			err = d.renew(member)
+			d.replaces, err = &member.ID, d.renew(member)
 		}
 		if err != nil {
 			return err
@@ -115,7 +117,7 @@ func (d *draft) editStanding() error {
 // amendment takes a headcount through the changes, and notes its digest after as many as one write can hold.
 func (d *draft) amendment() (*Amendment, *Headcount) {
 	a, heads := &Amendment{Tally: d.tally(), Named: d.named, Corrected: d.corrected, Remakes: d.remakes}, d.heads.clone()
-	a.Updated = len(d.corrected)
+	a.Updated, a.Replaces = len(d.corrected), d.replaces
 	addStep := func() {
 		change := &Change{Follows: d.Ledger.Revision + uint64(len(a.Steps)), Size: max(heads.numbers, d.Ledger.Size), Digest: heads.namedDigest()}
 		if len(a.Steps) == 0 {

@@ -3,6 +3,8 @@ package store
 import (
 	"fmt"
 	"strings"
+
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 )
 
 // Signins ties each link to the account that first signed in for it.
@@ -74,12 +76,15 @@ func (t Signins) bind(s signin) error {
 	return exec(t.s, "REPLACE INTO signins VALUES (?, ?, ?, ?, ?)", s.roll, s.serial, s.Scope, s.generation, s.ID)
 }
 
-// Keep comes before one change gives a standing roll's members new links. If that is only for a new weight or group, their accounts keep them.
-func (t Signins) Keep(p *Poll, members []Member) error {
+// Keep comes before an amendment gives some of its members new links. Their accounts keep those that are only for a new
+// weight or group, or for a proxy's coming and going.
+func (t Signins) Keep(p *Poll, a *rollchange.Amendment, members []Member) error {
 	for _, v := range members {
+		isReplaced := a.Remakes || (a.Replaces != nil && *a.Replaces == v.ID)
 		err := exec(t.s, `UPDATE signins SET generation = ?1 WHERE roll_number = ?2 AND serial = ?3 AND generation < ?1 AND generation = (
-				SELECT generation FROM members WHERE roll = ?4 AND serial = ?3 AND (name, email) = (?5, ?6) AND ?7 > 0 AND (weight, grouping) != (?7, ?8))`,
-			v.Generation, p.Standing.Number, v.Serial, p.rollID, v.Name, v.Email, int64(v.Weight), v.Group)
+				SELECT generation FROM members WHERE roll = ?4 AND serial = ?3 AND (name, email) = (?5, ?6) AND ?7 > 0
+					AND ((weight, grouping) != (?7, ?8) OR (NOT ?9 AND (?10 OR holder IS NOT NULL))))`,
+			v.Generation, p.Standing.Number, v.Serial, p.rollID, v.Name, v.Email, int64(v.Weight), v.Group, isReplaced, v.Proxy.Given)
 		if err != nil {
 			return err
 		}
