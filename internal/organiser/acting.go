@@ -165,6 +165,10 @@ func (d *Desk) logChange(tx *store.Tables, p *Poll, plan rollchange.Plan) error 
 			}
 			note(old, v)
 		}
+		renamings, err := noteRenamings(tx, p, plan.Amendment)
+		if told = append(renamings, told...); err != nil {
+			return err
+		}
 	case u == nil:
 	case u.Replaces != nil:
 		old, err := replacedMember(tx, u, p)
@@ -180,6 +184,25 @@ func (d *Desk) logChange(tx *store.Tables, p *Poll, plan rollchange.Plan) error 
 		}
 	}
 	return d.log(tx, p, rollChanged, counts, strings.Join(told, "; "))
+}
+
+// noteRenamings returns them in words. None is counted until a [Door] gives out a link by the new name, since most are only corrections.
+func noteRenamings(tx *store.Tables, p *Poll, a *rollchange.Amendment) (told []string, _ error) {
+	isTold := map[uint32]bool{}
+	for _, now := range slices.Concat(a.Named, a.Corrected, a.Members) {
+		old, err := tx.Members.List(p, store.WithID(now.ID))
+		if err != nil {
+			return nil, err
+		}
+		if len(old) == 0 || old[0].Name == now.Name || isTold[now.ID] {
+			continue
+		}
+		told, isTold[now.ID] = append(told, fmt.Sprintf("%s is now named “%s”", old[0].Label(), now.Name)), true
+		if err := tx.Signins.NoteRenamed(p, now.ID); err != nil {
+			return nil, err
+		}
+	}
+	return told, nil
 }
 
 // logRefusal takes back the counts of a change of which nothing was made.

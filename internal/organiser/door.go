@@ -19,7 +19,9 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
+	"github.com/quorumglass/quorumglass/internal/organiser/actions"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/staff"
 	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
 
@@ -141,7 +143,7 @@ func (d *Door) admit(c *client.Client, visitor Visitor, unvoted *lastNumber) (ad
 		if err != nil {
 			return err
 		}
-		v, err := i.recognise(tx, visitor, unvoted)
+		v, err := d.recognise(tx, i, visitor, unvoted)
 		if err != nil {
 			return err
 		}
@@ -161,7 +163,7 @@ func (d *Door) admit(c *client.Client, visitor Visitor, unvoted *lastNumber) (ad
 	return admission, nil
 }
 
-func (i *issuer) recognise(tx *store.Tables, visitor Visitor, unvoted *lastNumber) (Voter, error) {
+func (d *Door) recognise(tx *store.Tables, i *issuer, visitor Visitor, unvoted *lastNumber) (Voter, error) {
 	account := store.Account{Scope: i.signinDigest(visitor.Provider), ID: i.signinDigest(visitor.Provider, visitor.Subject)}
 	known, err := tx.Signins.VoterOf(i.Poll, account)
 	if err != nil {
@@ -186,7 +188,18 @@ func (i *issuer) recognise(tx *store.Tables, visitor Visitor, unvoted *lastNumbe
 			return Voter{}, had
 		}
 	}
-	return v, tx.Signins.Bind(i.Poll, account, v.Member)
+	if visitor.Email == "" {
+		err = d.logIfRenamed(tx, i.Poll, v)
+	}
+	return v, cmp.Or(err, tx.Signins.Bind(i.Poll, account, v.Member))
+}
+
+// logIfRenamed is for a voter who has been found by name. A name that the organiser has changed then does what a new address would.
+func (d *Door) logIfRenamed(tx *store.Tables, p *Poll, v Voter) error {
+	if isRenamed, err := tx.Signins.IsRenamed(p, v.ID); !isRenamed {
+		return err
+	}
+	return d.desk.As(staff.Nobody).log(tx, p, "gave a link to an account that signed in under a changed name", actions.Counts{SentElsewhere: 1 + len(v.Holds)}, v.Label())
 }
 
 // A lastNumber is the one that an account had on a standing roll, until that link was ended.

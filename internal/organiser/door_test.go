@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/organiser/actions"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
@@ -271,5 +272,29 @@ func TestAnAccountKeepsItsLinkThroughAProxy(t *testing.T) {
 		o.admits(door, ann, 0)
 		lend(0)
 		o.admits(door, other, 0)
+	})
+}
+
+func TestALinkThatGoesByAChangedNameIsCounted(t *testing.T) {
+	inClub(t, func(o *office, _ *bubble.Network) {
+		const members = "no,name,email\n1,id-ann,ann@example.org\n2,id-bo,bo@example.org\n3,,cy@example.org\n4,Di,di@example.org\n"
+		o.must(o.Import(o.id, "list.csv", []byte(members)))
+		o.draftRoll()
+		o.must(o.SetReading(o.id, Reading{Layout: roll.Layout{Header: true, Member: 1, Name: 2, Email: 3}}))
+		o.run()
+		o.must(o.launching(o.Context()))
+		o.await(isOpen)
+		renamed := strings.NewReplacer("id-ann", "id-deputy", "3,,", "3,id-friend,", "Di", "Di Berg").Replace(members)
+		o.must(o.Update(o.Context(), o.id, []byte(renamed), rollchange.Consent{DifferentPeople: true}, 0))
+		o.wantCounts(actions.Counts{})
+		if last, err := o.LogEntries(o.id, false, 0, 1); err != nil || !strings.Contains(last[0].Detail, "id-ann (1) is now named “id-deputy”") {
+			t.Errorf("the log has %+v: %v", last, err)
+		}
+		door := o.doorTo(o.db.Path())
+		for _, who := range []Visitor{{Subject: "d", Name: "id-deputy"}, {Subject: "d", Name: "id-deputy"}, {Subject: "f", Name: "id-friend"}, {Subject: "b", Name: "id-bo"}, visitor("di", "di@example.org")} {
+			_, err := door.Admit(who)
+			o.must(err)
+		}
+		o.wantCounts(actions.Counts{SentElsewhere: 2})
 	})
 }

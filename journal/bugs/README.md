@@ -702,6 +702,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Givers were left with dead links, and holders without their proxies, and nobody was told](givers-left-with-dead-links.md)
 - [A removed owner made themselves owner again](removed-owner-finishes-a-request.md)
 - [A proxy freed a member's sign-in](proxy-frees-a-sign-in.md)
+- [A deputy took a member's link by changing their name, and the log counted nothing](renamed-member-gives-an-unlogged-link.md)
 
 ## Reviews of the fixes
 

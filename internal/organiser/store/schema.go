@@ -65,7 +65,9 @@ const successionsSchema = `
 		front TEXT, until INTEGER, id INTEGER, name TEXT NOT NULL, PRIMARY KEY (front, until, id)) WITHOUT ROWID;`
 
 // dropStrays is for the rows that go with a standing roll, once that is gone.
-const dropStrays = "DELETE FROM main.successions WHERE front NOT IN (SELECT id FROM main.polls);" + dropStrayAttendance + dropStrayNewLinks
+const dropStrays = `
+	DELETE FROM main.successions WHERE front NOT IN (SELECT id FROM main.polls);
+	DELETE FROM main.renamed WHERE front NOT IN (SELECT id FROM main.polls);` + dropStrayAttendance + dropStrayNewLinks
 
 // signinsSchema ties each link to the account that first signed in for it. Its rows are keyed digests that refer to no
 // other table, so they outlast a restore or the import of a register, and tell nothing once the roll's key is gone.
@@ -83,6 +85,7 @@ var replacedTables = []string{"settings", "rolls", "members", "register_files", 
 const joinTables = `
 	INSERT INTO main.history SELECT * FROM backup.history WHERE true
 		ON CONFLICT DO UPDATE SET (since, weight, grouping) = (excluded.since, excluded.weight, excluded.grouping) WHERE excluded.since > since;
+	INSERT OR IGNORE INTO main.renamed SELECT * FROM backup.renamed;
 	INSERT OR IGNORE INTO main.successions SELECT * FROM backup.successions;` + joinAttendance + joinNewLinks + joinActions
 
 // sealedColumns is by table.

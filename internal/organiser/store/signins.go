@@ -76,6 +76,24 @@ func (t Signins) bind(s signin) error {
 	return exec(t.s, "REPLACE INTO signins VALUES (?, ?, ?, ?, ?)", s.roll, s.serial, s.Scope, s.generation, s.ID)
 }
 
+// renamedSchema has the members of a standing roll who have been given another name. Front is the id of the roll's own row.
+// Where sign-in goes by names, that gives their link to another account.
+const renamedSchema = `
+	CREATE TABLE IF NOT EXISTS renamed (front TEXT, id INTEGER, PRIMARY KEY (front, id)) WITHOUT ROWID;`
+
+// NoteRenamed is for a standing roll.
+func (t Signins) NoteRenamed(p *Poll, member uint32) error {
+	return exec(t.s, "INSERT OR IGNORE INTO renamed VALUES (?, ?)", p.Standing.Front, member)
+}
+
+// IsRenamed is false on a poll's own roll, where names do not change.
+func (t Signins) IsRenamed(p *Poll, member uint32) (bool, error) {
+	if p.Standing == nil {
+		return false, nil
+	}
+	return one[bool](t.s, "SELECT EXISTS (SELECT 1 FROM renamed WHERE front = ? AND id = ?)", p.Standing.Front, member)
+}
+
 // Keep comes before an amendment gives some of its members new links. Their accounts keep those that are only for a new
 // weight or group, or for a proxy's coming and going.
 func (t Signins) Keep(p *Poll, a *rollchange.Amendment, members []Member) error {
