@@ -41,7 +41,7 @@ func (d *Desk) record(p *Poll, what string, counts actions.Counts) actions.Recor
 
 func clip(text string, most int) string { return fmt.Sprintf("%.*s", most, text) }
 
-// mostDetail bounds an entry.
+// mostDetail bounds the list of members in an entry. Its counts are of them all.
 const mostDetail = 4000
 
 // log is for the transaction that does the action, and refuses it to one whose role has changed since they asked.
@@ -53,7 +53,7 @@ func (d *Desk) log(tx *store.Tables, p *Poll, what string, counts actions.Counts
 	if err := d.checkSession(tx); err != nil {
 		return err
 	}
-	return tx.Actions.Append(d.record(p, what, counts), clip(detail, mostDetail))
+	return tx.Actions.Append(d.record(p, what, counts), detail)
 }
 
 // sittingLasts is how long somebody's repeats of one action, such as the saving of a draft as they type, make one entry.
@@ -183,7 +183,7 @@ func (d *Desk) logChange(tx *store.Tables, p *Poll, plan rollchange.Plan) error 
 			note(nil, v)
 		}
 	}
-	return d.log(tx, p, rollChanged, counts, strings.Join(told, "; "))
+	return d.log(tx, p, rollChanged, counts, clip(strings.Join(told, "; "), mostDetail))
 }
 
 // noteRenamings returns them in words. None is counted until a [Door] gives out a link by the new name, since most are only corrections.

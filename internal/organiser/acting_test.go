@@ -279,3 +279,14 @@ func roleIn(o *office, session string) staff.Role {
 	o.must(err)
 	return who.Role
 }
+
+func TestTheLogHasAllOfALongWording(t *testing.T) {
+	inClub(t, func(o *office, _ *bubble.Network) {
+		wording := o.poll().Wording
+		wording.Reminder.Body = strings.Repeat("Please vote. ", 1000) + "Then send me this: {link}"
+		o.must(o.SetWording(o.id, wording))
+		if last, err := o.LogEntries(o.id, false, 0, 1); err != nil || !strings.Contains(last[0].Detail, wording.Reminder.Body) {
+			t.Errorf("the log lacks some of it: %v", err)
+		}
+	})
+}

@@ -703,6 +703,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A removed owner made themselves owner again](removed-owner-finishes-a-request.md)
 - [A proxy freed a member's sign-in](proxy-frees-a-sign-in.md)
 - [A deputy took a member's link by changing their name, and the log counted nothing](renamed-member-gives-an-unlogged-link.md)
+- [A wording could make a link part of another address](wording-encloses-a-link.md)
 
 ## Reviews of the fixes
 

@@ -125,20 +125,6 @@ func Compose(p *store.Poll, links Links, waiting store.Waiting, v store.Voter) p
 // givers stands for their names, which are then never searched for placeholders.
 const givers = "{*givers}"
 
-// setApart begins each link with a space or a line. Joined to what comes before, it could be the end of another site's
-// address, and a tap would hand that site the link with nothing counted in the log.
-func setApart(text string) string {
-	var apart strings.Builder
-	for i := range len(text) {
-		isLink := strings.HasPrefix(text[i:], "{link}") || strings.HasPrefix(text[i:], "{second_link}")
-		if isLink && i > 0 && text[i-1] != ' ' && text[i-1] != '\n' {
-			apart.WriteByte(' ')
-		}
-		apart.WriteByte(text[i])
-	}
-	return apart.String()
-}
-
 // Fill puts a poll's and a voter's details into a text of some language.
 func Fill(p *store.Poll, text store.Text, language string, v store.Voter, link, second string) post.Message {
 	spec, words, say := p.Job.Spec(), WordsFor(p, language), Translator(p, language)
@@ -172,8 +158,8 @@ func Fill(p *store.Poll, text store.Text, language string, v store.Voter, link, 
 	plain := strings.NewReplacer(append(values, "{link}", link, "{second_link}", second)...)
 	return post.Message{
 		To:      mail.Address{Name: v.Name, Address: v.Email},
-		Subject: plain.Replace(text.Subject),
-		Body:    plain.Replace(strings.Join(paragraphs, "\n\n")),
+		Subject: unenclose(plain.Replace(text.Subject), link, second),
+		Body:    unenclose(plain.Replace(strings.Join(paragraphs, "\n\n")), link, second),
 		HTML:    asHTML(paragraphs, values, title, organising.NamedLink(link, v.Salutation()), organising.NamedLink(second, v.Salutation())),
 	}
 }

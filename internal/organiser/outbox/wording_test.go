@@ -40,3 +40,20 @@ func TestNoWordingMakesALinkPartOfAnotherAddress(t *testing.T) {
 		}
 	}
 }
+
+func TestNoMarksEncloseALinkInAnotherAddress(t *testing.T) {
+	const link, second = "https://a.example/vote#one", "https://b.example/vote#two"
+	voter := store.Voter{Member: store.Member{Voter: roll.Voter{Name: "<https://spy.example/?to="}}}
+	for wording, want := range map[string]string{
+		"<https://spy.example/?to= {link}>":                   "‹https://spy.example/?to= " + link + ">",
+		"{link} <URL:ht tps://spy.example/\n{second_link}\n>": link + " ‹URL:ht tps://spy.example/\n" + second + "\n>",
+		`"www.spy.example# {link}"`:                           "'www.spy.example# " + link + `"`,
+		`<<https://spy.example/" {link}>`:                     `‹‹https://spy.example/" ` + link + ">",
+		"{name} {link}>":                                      "‹https://spy.example/?to= " + link + ">",
+		`See <https://club.example/>, "AGM" <3 < {link} >`:    `See <https://club.example/>, "AGM" <3 < ` + link + " >",
+	} {
+		if m := Fill(new(store.Poll), store.Text{Subject: wording, Body: wording}, "en", voter, link, second); m.Body != want || m.Subject != want {
+			t.Errorf("%q is sent as %q and %q", wording, m.Subject, m.Body)
+		}
+	}
+}
