@@ -704,6 +704,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A proxy freed a member's sign-in](proxy-frees-a-sign-in.md)
 - [A deputy took a member's link by changing their name, and the log counted nothing](renamed-member-gives-an-unlogged-link.md)
 - [A wording could make a link part of another address](wording-encloses-a-link.md)
+- [Deleting an election said that its voters were removed, and left them all](deleted-election-leaves-its-roll.md)
 
 ## Reviews of the fixes
 

@@ -106,3 +106,13 @@ func TestTheConsoleSaysWhoHasNotHadTheirNewLink(t *testing.T) {
 	o.click("#see-new-links")
 	o.wantTexts(".who strong, .mark", "Di", "Invitation refused")
 }
+
+func TestDeletingAnElectionSaysWhatBecomesOfItsRoll(t *testing.T) {
+	o := officeWithGroups(t, fourMembers)
+	o.launchTwoContests()
+	o.click("#cancel", "#confirm")
+	o.click("#delete")
+	o.await("dialog", "Its roll, “The union”, stays, with every member's name and address")
+	o.click("#delete-roll", "#confirm")
+	o.wantTexts(".row-link", "The ferry")
+}

@@ -140,14 +140,21 @@ function actions({ id, stage, fee, roll, is_roll, is_election, part_of, may_set_
   };
   const remove = async () => {
     const polls = is_roll ? (await readMeeting(id)).polls : [await get(path)];
-    const consent = { unreleased: false };
+    const { roll: members, polls: others = [] } = roll && !is_roll ? await readMeeting(roll) : {};
+    const isAlone = others.every((other) => [other.id, other.part_of].includes(id));
+    // The draft of an election's roll goes with it.
+    const rollStays = members && !(members.stage === "draft" && isAlone);
+    const consent = { unreleased: false, roll: false };
     const work = async () => {
-      await api("DELETE", `${path}?${new URLSearchParams(consent)}`);
+      await api("DELETE", `${consent.roll ? `polls/${roll}` : path}?unreleased=${consent.unreleased}`);
       forgetDraft(id);
       go("");
     };
     dialog(is_roll ? "Delete this roll, and all its polls?" : `Delete this ${noun}?`, form("confirm", "Delete", work,
-      h("p", "Its voters and messages are removed from this computer. A saved archive, and what is public, stay."),
+      h("p", rollStays
+        ? ["Its messages and its record of who voted are removed from this computer. Its roll, “", titleOf(members), "”, stays, with every member's name and address, until you delete that too."]
+        : "Its voters and messages are removed from this computer.", " A saved archive, and what is public, stay."),
+      rollStays && isAlone && may("own") && editing(consent, "delete").tick("roll", "Delete the roll too.", "Its members' links will serve in no later vote."),
       polls.some((poll) => poll.locked && poll.stage === "complete")
         && editing(consent, "delete").tick("unreleased", "Never release.", "A result that is locked will stay so, and this console will no longer show it.")));
   };
