@@ -20,7 +20,7 @@ func setApart(text string) string {
 }
 
 // anAddress is in any text that could be the beginning of another site's.
-var anAddress = regexp.MustCompile(`(?i)[/?]|www`)
+var anAddress = regexp.MustCompile(`(?i)[/\\?#]|www`)
 
 // unenclose is for a text that has been filled in. Mail programs take all between < and >, or between straight quotes, for one address,
 // and drop its spaces and line breaks. So where such a mark is open at a link, and an address may have begun since, a likeness takes its place.
