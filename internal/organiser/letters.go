@@ -29,14 +29,19 @@ type letterhead struct {
 
 func letterheadOf(p *Poll, language string) *letterhead {
 	spec, words, say := p.Job.Spec(), outbox.WordsFor(p, language), outbox.Translator(p, language)
-	fill := strings.NewReplacer("{opens}", words.Date(time.UnixMilli(spec.GetOpensMs())), "{closes}", words.Date(p.Closes()), "{opened}", words.Opened(p), "{contact}", spec.GetContact())
+	fill := strings.NewReplacer("{opens}", words.Date(time.UnixMilli(p.Dated().Spec().GetOpensMs())), "{closes}", words.Date(time.UnixMilli(p.Dated().ClosesMs())), "{opened}", words.Opened(p), "{contact}", spec.GetContact())
 	h := &letterhead{Words: words, Organiser: say(spec.GetOrganiser()), Title: say(spec.GetTitle()), Description: say(spec.GetDescription()), Secret: fill.Replace(words.Secret)}
-	switch h.When = fill.Replace(words.Closes); {
-	case p.IsRoll:
-		h.When = words.KeepLetter
-	case outbox.OpensLater(p):
-		h.When = fill.Replace(words.Opens) + " " + h.When
+	var when []string
+	if outbox.OpensLater(p) {
+		when = append(when, words.Opens)
 	}
+	if p.Dated() != nil {
+		when = append(when, words.Closes)
+	}
+	if p.IsRoll {
+		when = append(when, words.KeepLetter)
+	}
+	h.When = fill.Replace(strings.Join(when, " "))
 	if spec.GetContact() != "" {
 		h.Contact = fill.Replace(words.Questions)
 	}

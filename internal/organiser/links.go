@@ -30,7 +30,7 @@ func (d *Desk) issuer(id string) (*issuer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := p.Need(Voting); err != nil {
+	if err := cmp.Or(p.Need(Voting), d.db.Polls.FindVote(p)); err != nil {
 		return nil, err
 	}
 	c, err := d.connect()

@@ -97,3 +97,12 @@ func (r *Register) Amendment() (*rollchange.Amendment, error) {
 	}
 	return p.Standing.Amendment, nil
 }
+
+// ReadOpenPolls learns when a standing roll's polls close, which its messages say. Other commands may have moved that, or ended them.
+func (r *Register) ReadOpenPolls(ctx context.Context) error {
+	p, err := r.db.Polls.Get(r.ID)
+	if err != nil || !p.IsRoll {
+		return err
+	}
+	return r.readOpenPolls(ctx, r.config.Client, p, false)
+}

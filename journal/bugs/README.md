@@ -705,6 +705,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A deputy took a member's link by changing their name, and the log counted nothing](renamed-member-gives-an-unlogged-link.md)
 - [A wording could make a link part of another address](wording-encloses-a-link.md)
 - [Deleting an election said that its voters were removed, and left them all](deleted-election-leaves-its-roll.md)
+- [An election's invitation said that voting closes in 2200](invitation-closes-in-2200.md)
 
 ## Reviews of the fixes
 

@@ -83,7 +83,9 @@ func (o *outreach) withDesk(ctx context.Context, s *command.Session, poll string
 		return err
 	}
 	refreshing, cancel := s.LimitStall(ctx)
-	err = desk.Refresh(refreshing, lent.id)
+	if err = desk.Refresh(refreshing, lent.id); err == nil {
+		err = desk.ReadOpenPolls(refreshing)
+	}
 	cancel()
 	if err != nil {
 		return err

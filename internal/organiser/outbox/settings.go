@@ -143,7 +143,7 @@ func (o *Outbox) sendTest(ctx context.Context, id, to, kind string) error {
 	defer connection.Close()
 	tester, isSent := store.Voter{Member: store.Member{Voter: roll.Voter{Name: address.Name, Email: address.Address}}}, map[string]bool{}
 	for _, language := range languages[:min(len(languages), mostTests)] {
-		text, in := TextFor(p, kind, language)
+		text, in := textNow(p, kind, language)
 		m := Fill(p, text, in, tester, p.Page(), p.Page())
 		if isSent[m.Body] {
 			continue

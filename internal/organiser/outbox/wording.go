@@ -46,18 +46,33 @@ func Placeholders(tx *store.Tables, p *store.Poll) ([]string, error) {
 
 // SetWording also changes the messages that are waiting.
 func (o *Outbox) SetWording(id string, wording store.Wording) error {
-	texts := []store.Text{wording.Invitation, wording.Reminder}
-	for _, other := range wording.In {
-		texts = append(texts, slices.DeleteFunc([]store.Text{other.Invitation, other.Reminder}, func(t store.Text) bool { return t == store.Text{} })...)
-	}
 	return o.db.Change(id, func(tx *store.Tables, p *store.Poll) error {
 		known, err := Placeholders(tx, p)
-		for _, text := range texts {
+		err = cmp.Or(err, tx.Polls.FindVote(p))
+		for _, text := range textsIn(wording) {
 			err = cmp.Or(err, checkText(text, known))
+			if lacksDates(p, text.Subject+text.Body) && !slices.Contains(textsIn(p.Wording), text) {
+				err = cmp.Or[error](err, errNoDates)
+			}
 		}
 		p.Wording = wording
 		return err
 	})
+}
+
+func textsIn(wording store.Wording) []store.Text {
+	texts := []store.Text{wording.Invitation, wording.Reminder}
+	for _, other := range wording.In {
+		texts = append(texts, slices.DeleteFunc([]store.Text{other.Invitation, other.Reminder}, func(t store.Text) bool { return t == store.Text{} })...)
+	}
+	return texts
+}
+
+const errNoDates = problem.Problem("A roll has no dates of its own, so {opens} and {closes} need an open election or poll, and no other that closes at another time. Launch it first, or write the dates out.")
+
+// lacksDates reports whether a standing roll's text asks for dates that it has no vote to take from.
+func lacksDates(p *store.Poll, text string) bool {
+	return p.IsRoll && p.Vote == nil && (strings.Contains(text, "{opens}") || strings.Contains(text, "{closes}"))
 }
 
 func checkText(text store.Text, known []string) error {
@@ -79,7 +94,7 @@ func checkText(text store.Text, known []string) error {
 const DateFormat = "Monday 2 January 2006 at 15:04 (UTC-07:00)"
 
 // OpensLater is false for a poll that has opened.
-func OpensLater(p *store.Poll) bool { return time.Now().UnixMilli() < p.Job.Spec().GetOpensMs() }
+func OpensLater(p *store.Poll) bool { return time.Now().UnixMilli() < p.Dated().Spec().GetOpensMs() }
 
 func textOf(wording store.Wording, kind string) store.Text {
 	if kind == store.KindReminder {
@@ -101,9 +116,27 @@ func TextFor(p *store.Poll, kind, language string) (_ store.Text, in string) {
 	return textOf(WordsFor(p, language).wording(p.IsRoll), kind), language
 }
 
+// textNow is [TextFor] with a standing roll's dates. The standard invitation has them while there are any.
+// Words that were written for a vote which is over give way to the standard ones, since a new link must still go out.
+func textNow(p *store.Poll, kind, language string) (_ store.Text, in string) {
+	text, in := TextFor(p, kind, language)
+	words := WordsFor(p, in)
+	standard := words.wording(true).Invitation
+	if lacksDates(p, text.Subject) {
+		text.Subject = standard.Subject
+	}
+	if lacksDates(p, text.Body) {
+		text.Body = standard.Body
+	}
+	if p.Vote != nil && text.Body == standard.Body {
+		text.Body = strings.Replace(text.Body, words.Yours, words.Opens+"\n\n"+words.Yours+" "+words.Closes, 1)
+	}
+	return text, in
+}
+
 // Compose writes a waiting message.
 func Compose(p *store.Poll, links Links, waiting store.Waiting, v store.Voter) post.Message {
-	text, language := TextFor(p, waiting.Kind, v.Language)
+	text, language := textNow(p, waiting.Kind, v.Language)
 	words := WordsFor(p, language)
 	if len(v.Holds) > 0 {
 		// A mail program folds messages with one subject together, and shows the first.
@@ -142,10 +175,10 @@ func Fill(p *store.Poll, text store.Text, language string, v store.Voter, link, 
 		held = append(held, giver.AsGiver())
 	}
 	title, organiser := say(spec.GetTitle()), say(spec.GetOrganiser())
-	second, opens := cmp.Or(second, link), time.UnixMilli(max(spec.GetOpensMs(), p.Job.GetRequested().GetTimeMs()))
+	second, opens := cmp.Or(second, link), time.UnixMilli(max(p.Dated().Spec().GetOpensMs(), p.Dated().GetRequested().GetTimeMs()))
 	values := []string{
 		"{name}", cmp.Or(v.Name, words.Voter), "{title}", title, "{organiser}", cmp.Or(organiser, words.Organiser), givers, strings.Join(held, ", "),
-		"{contact}", cmp.Or(spec.GetContact(), organiser, words.TheOrganiser), "{opens}", words.Date(opens), "{closes}", words.Date(p.Closes()),
+		"{contact}", cmp.Or(spec.GetContact(), organiser, words.TheOrganiser), "{opens}", words.Date(opens), "{closes}", words.Date(time.UnixMilli(p.Dated().ClosesMs())),
 	}
 	if v.MemberNo != "" {
 		values = append(values, "{member}", v.MemberNo)

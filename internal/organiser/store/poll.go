@@ -64,6 +64,8 @@ type Poll struct {
 
 	// Job is Record as it is read. Change it with [Poll.SetJob].
 	Job *api.Job `json:"-"`
+	// Vote is what a standing roll's messages take their dates from, once [Polls.FindVote] has found one.
+	Vote *api.Job `json:"-"`
 }
 
 // Inquorate has a sentence for each of the chair's acts at which a meeting lacked its quorum.
