@@ -59,6 +59,9 @@ type Status struct {
 	Turnout
 	// ToVote is how many members an open poll is still waiting for. Some may have voted in part.
 	ToVote int `json:"to_vote"`
+	// Gone is how many of its voters left the roll before the close, and did not vote. OnPaper is how many a signed paper count adds.
+	Gone    int `json:"gone,omitempty"`
+	OnPaper int `json:"on_paper,omitempty"`
 	// AwaitingLinks is how many members of a standing roll have a new link that is not on its way to them.
 	AwaitingLinks int `json:"awaiting_links,omitempty"`
 
@@ -147,6 +150,10 @@ func (d *Desk) summaries(polls []*Poll, err error) ([]Status, error) {
 	for i, p := range polls {
 		all[i] = summaryOf(p)
 		all[i].Presence, all[i].Danger = d.lookout.report(p)
+		if all[i].HasPaper {
+			struck, unread := d.db.Files.StruckOff(p.ID)
+			all[i].OnPaper, err = len(struck), cmp.Or(err, unread)
+		}
 		if p.IsRoll && err == nil {
 			all[i].AwaitingLinks, err = d.db.NewLinks.CountAwaited(p)
 		}
@@ -193,6 +200,7 @@ func (d *Desk) Status(id string) (Status, error) {
 	if p.Standing != nil {
 		shifts, unread := d.db.History.Shifts(p)
 		s.Voters, s.Groups = standingVoters(p, shifts), turnoutByGroup(p, slices.Concat(batches, admittedTo(p, corrections(shifts))))
+		s.Gone = countGone(shifts)
 		s.Spare = uint32(max(0, int(p.Job.Spec().GetMaxVoters())-s.Voters))
 		return s, cmp.Or(err, unread)
 	}

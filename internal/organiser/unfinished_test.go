@@ -163,3 +163,32 @@ func TestAHoldersMailHasItsOwnSubject(t *testing.T) {
 		t.Errorf("the subjects are %v", subjects)
 	}
 }
+
+func TestNobodyWhoLeftBeforeTheCloseIsWaitedFor(t *testing.T) {
+	inElection(t, func(o *office, front string, contests []ContestStatus) {
+		ctx, north := o.Context(), contests[1].ID
+		o.must(errors.Join(o.voteIn(contests[0].Number, o.link(0)), o.voteIn(contests[1].Number, o.link(0)), o.voteIn(contests[2].Number, o.link(1))))
+		o.must(errors.Join(o.AmendMember(ctx, front, 0, nil), o.AmendMember(ctx, front, 4, nil), o.AmendMember(ctx, front, 3, &rollchange.Renewal{Group: "South"})))
+		want := func(notVoted ...uint32) {
+			t.Helper()
+			o.readContests()
+			o.wantListed(o.id, "not-voted", notVoted...)
+			o.wantListed(o.id, "voted", 0, 1)
+			o.wantListed(north, "not-voted", 6)
+			var inGroups int
+			s := o.status()
+			for _, group := range s.Groups {
+				inGroups += group.Voters
+			}
+			if s.Voted != 2 || s.Voters != 5 || inGroups != 5 {
+				t.Errorf("the turnout is %d of %d, and the groups have %d", s.Voted, s.Voters, inGroups)
+			}
+		}
+		want(1, 3, 6, 7)
+		o.must(o.CloseNow(ctx, o.id))
+		time.Sleep(time.Minute)
+		o.readContests()
+		o.must(o.AmendMember(ctx, front, 7, nil)) // too late to change who did not vote
+		want(3, 6, 7)
+	})
+}

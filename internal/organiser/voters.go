@@ -16,7 +16,7 @@ import (
 var Selections = map[string]func(Voter) bool{
 	"all":        func(Voter) bool { return true },
 	"voted":      func(v Voter) bool { return v.Voted || v.OnPaper },
-	"not-voted":  func(v Voter) bool { return v.HasVoted() == "no" || (v.Voted && v.Unfinished) },
+	"not-voted":  func(v Voter) bool { return (v.HasVoted() == "no" && !v.Gone) || (v.Voted && v.Unfinished) },
 	"no-address": func(v Voter) bool { return v.Email == "" },
 	"new-link":   func(v Voter) bool { return v.AwaitsLink },
 	"failed":     func(v Voter) bool { return v.Message.State == "failed" },
@@ -80,12 +80,12 @@ func (d *Desk) isOutlived(p *Poll) bool {
 func votersAmong(p *Poll, members []Voter, shifts map[uint32]rollchange.Shift) []Voter {
 	for i, v := range members {
 		if moved, ok := shifts[v.ID]; ok && p.HasClosed() {
-			members[i].Weight, members[i].Group = moved.Then.Weight, moved.Then.Group
+			members[i].Weight, members[i].Group, members[i].Gone = moved.Then.Weight, moved.Then.Group, moved.Gone
 		}
 	}
 	for _, moved := range shifts {
 		if moved.Now.Weight == 0 {
-			members = append(members, Voter{Member: moved.Then, Voted: moved.Voted, Left: true})
+			members = append(members, Voter{Member: moved.Then, Voted: moved.Voted, Left: true, Gone: moved.Gone})
 		}
 	}
 	slices.SortFunc(members, func(a, b Voter) int { return cmp.Compare(a.ID, b.ID) })
@@ -104,6 +104,16 @@ func corrections(shifts map[uint32]rollchange.Shift) (all []store.VoterCount) {
 		}
 	}
 	return all
+}
+
+// countGone is how many of a poll's voters lost their place in it without having voted.
+func countGone(shifts map[uint32]rollchange.Shift) (gone int) {
+	for _, moved := range shifts {
+		if moved.Gone && !moved.Voted && moved.Then.Weight > 0 {
+			gone++
+		}
+	}
+	return gone
 }
 
 // admittedTo leaves out the groups that a contest does.

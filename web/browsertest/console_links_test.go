@@ -116,3 +116,18 @@ func TestDeletingAnElectionSaysWhatBecomesOfItsRoll(t *testing.T) {
 	o.click("#delete-roll", "#confirm")
 	o.wantTexts(".row-link", "The ferry")
 }
+
+func TestTheConsoleWaitsForNoMemberWhoHasLeft(t *testing.T) {
+	o := officeWithGroups(t, fourMembers)
+	o.launchTwoContests()
+	o.click("#tab-voters", "#voter-1", "#remove-member", "#confirm")
+	o.await("#outcome", "no longer a member")
+	o.click("#tab-turnout")
+	o.await(".tiles", "0 of 3 members")
+	o.click(".tiles a")
+	o.wantTexts(".who strong", "Ann", "Cy", "Di")
+	o.click("#tab-turnout", "#turnout a")
+	o.await(".tiles", "0 of 4 voters, of whom 1 left or moved without voting")
+	o.click(".tiles a")
+	o.wantTexts(".who strong", "Ann", "Cy", "Di")
+}

@@ -112,6 +112,10 @@ func TestASecretaryAddsPaperBallots(t *testing.T) {
 	certificate.await("#verdict", "Nobody who was struck off voted online")
 	certificate.await("main", fmt.Sprintf("%x", sha256.Sum256(signed)))
 
+	election := o.hash()
+	o.visit("#/")
+	o.await(".turnout", fmt.Sprint(4+papers, " of "))
+	o.visit(election)
 	o.click("#outcomes a")
 	o.await("#parts", "Combined")
 	o.await("#answers", "<b>Bram</b>")

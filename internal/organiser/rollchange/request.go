@@ -113,6 +113,8 @@ type OpenPoll struct {
 type Shift struct {
 	Now, Then Member
 	Voted     bool
+	// Gone says that they had left, or been moved out of the poll, by its close or by now.
+	Gone bool
 }
 
 // A Plan is stored before the network hears of it, and stays until its links can reach their members, so that it can be

@@ -100,6 +100,10 @@ func (t History) Shifts(p *Poll) (map[uint32]rollchange.Shift, error) {
 			if moved = (rollchange.Shift{Now: h.now, Then: h.now, Voted: h.voted}); h.until > last || !h.now.IsAdmitted(spec) {
 				moved.Then.Weight = 0
 			}
+			moved.Gone = h.now.Weight == 0 || !h.now.IsAdmitted(spec)
+		}
+		if h.since <= last && last < h.until {
+			moved.Gone = h.weight == 0 || !(roll.Voter{Group: h.group}).IsAdmitted(spec)
 		}
 		if h.since <= last && h.weight > moved.Then.Weight && (roll.Voter{Group: h.group}).IsAdmitted(spec) {
 			moved.Then.Weight, moved.Then.Group = h.weight, h.group
@@ -108,6 +112,13 @@ func (t History) Shifts(p *Poll) (map[uint32]rollchange.Shift, error) {
 	}
 	if err == nil && p.LacksHistory() {
 		err = t.shiftsByLog(p, all)
+	}
+	// A poll's turnout must be its result's, which the ledger takes out of all who were ever its voters. An election's is only the console's.
+	for id, moved := range all {
+		if p.IsElection && moved.Gone && !moved.Voted && !p.LacksTurnout() {
+			moved.Then.Weight = 0
+			all[id] = moved
+		}
 	}
 	return all, err
 }

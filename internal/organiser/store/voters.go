@@ -19,6 +19,8 @@ type Voter struct {
 	// they are no longer a member of the standing roll. Nor does it set these.
 	Unread bool `json:"unread,omitempty"`
 	Left   bool `json:"left,omitempty"`
+	// Gone says that they had left, or been moved out of the poll, by its close. Nor does it set that.
+	Gone bool `json:"gone,omitempty"`
 	// OnPaper says that they were struck off, having sent a paper ballot. Nor does it set that.
 	OnPaper bool `json:"on_paper,omitempty"`
 	// AwaitsLink says that they have a new link, which has been neither sent nor handed out, and is in no queue.

@@ -46,7 +46,8 @@ function pollList({ polls: all }) {
   const isInADraft = ({ for_election, stage }) => stage === "draft" && all.some(({ id }) => id === for_election);
   const polls = all.filter((poll) => !poll.in_meeting && !poll.part_of && !isInADraft(poll)); // which their roll or their election shows
   if (polls.length === 0) return !may("run") && h("p.empty", "There is no poll yet.");
-  const turnout = ({ voted, voters, is_roll }) => is_roll ? count(voters, "member") : voters > 0 && h("div.turnout", bar(voted, voters), h("span", number(voted), h("span.muted", ` of ${number(voters)}`)));
+  const turnout = ({ voted, on_paper = 0, voters, is_roll, takes_paper, has_paper }) => is_roll ? count(voters, "member") : voters > 0 && h("div.turnout", bar(voted + on_paper, voters),
+    h("span", number(voted + on_paper), h("span.muted", ` of ${number(voters)}`, takes_paper && !has_paper && ", online")));
   return h("section.card", table("Your polls", [
     ["Poll", (poll) => h("a.row-link", { href: `#/poll/${poll.id}` }, titleOf(poll))],
     ["State", (poll) => (poll.danger ? h("span.pill.bad", "At risk") : stagePill(poll)), ".stage"],
