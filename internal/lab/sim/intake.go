@@ -21,6 +21,7 @@ func (r *replica) startTicking() {
 		r.every(beatsEvery, r.logBeats)
 		r.every(tickEvery, func() {
 			r.node.SetStrict(!r.starved && backlog.AnyShortWindow(r.ledger.jobs, r.now()))
+			r.node.SetLenient(backlog.AllHaveLongWindows(r.ledger.jobs, r.now()))
 			r.mindSolitude()
 			r.notify()
 			r.tellParts(r.table.Given())

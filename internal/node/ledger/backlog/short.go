@@ -15,20 +15,28 @@ const shortWindowMs = 6000
 // AnyShortWindow reports whether the members of some job have only a few seconds for their dealings or
 // shares. It looks a stage ahead, since the replica that asks may itself be behind.
 func AnyShortWindow(jobs []*api.Job, now time.Time) bool {
-	return slices.ContainsFunc(jobs, func(job *api.Job) bool { return hasShortWindow(job, now.UnixMilli()) })
+	return slices.ContainsFunc(jobs, func(job *api.Job) bool { return hasWindowUnder(shortWindowMs, job, now.UnixMilli()) })
 }
 
-func hasShortWindow(job *api.Job, now int64) bool {
+// longWindowMs is enough for members on a ledger whose every write takes seconds. In 20 s, live ones were named as absent.
+const longWindowMs = 60_000
+
+// AllHaveLongWindows reports whether the members of every job have the time to wait for a slow ledger.
+func AllHaveLongWindows(jobs []*api.Job, now time.Time) bool {
+	return !slices.ContainsFunc(jobs, func(job *api.Job) bool { return hasWindowUnder(longWindowMs, job, now.UnixMilli()) })
+}
+
+func hasWindowUnder(ms int64, job *api.Job, now int64) bool {
 	spec := job.Spec()
 	switch job.Stage {
 	case api.Stage_STAGE_DRAWING:
-		return min(spec.KeygenWindowMs, spec.ClosesMs-now) < shortWindowMs
+		return min(spec.KeygenWindowMs, spec.ClosesMs-now) < ms
 	case api.Stage_STAGE_KEYGEN:
-		return job.DeadlineMs-job.Drawn.TimeMs < shortWindowMs
+		return job.DeadlineMs-job.Drawn.TimeMs < ms
 	case api.Stage_STAGE_VOTING:
-		return now >= job.ClosesMs() && job.EndsMs()-min(now, records.LatestSeal(job)) < shortWindowMs
+		return now >= job.ClosesMs() && job.EndsMs()-min(now, records.LatestSeal(job)) < ms
 	case api.Stage_STAGE_DECRYPTING:
-		return job.DeadlineMs-job.Sealed.TimeMs < shortWindowMs
+		return job.DeadlineMs-job.Sealed.TimeMs < ms
 	}
 	return false
 }

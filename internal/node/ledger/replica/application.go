@@ -54,6 +54,12 @@ type Foreseer interface {
 	Foresee(entries []Entry)
 }
 
+// A Stepper is an [Application] that shows its progress within one Apply, so that a slow one is not taken to hang.
+type Stepper interface {
+	// Steps rises with each entry. It may be called at the same time as any other method, and must not wait.
+	Steps() uint64
+}
+
 // An Entry is one committed step of the log.
 type Entry struct {
 	// Index rises from entry to entry, though not always by one.

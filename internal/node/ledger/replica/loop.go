@@ -161,6 +161,10 @@ func (l *loop) advance() core.Instant {
 	l.node.WritingBlobs(l.r.blobs.Writing())
 	l.node.SetAstray(l.r.astray.Load())
 	l.node.SetStrict(l.r.strict.Load())
+	l.node.SetLenient(l.r.lenient.Load())
+	if application, ok := l.r.cfg.Application.(Stepper); ok {
+		l.node.Applying(application.Steps())
+	}
 	l.node.SetWitnesses(l.r.cfg.shown())
 	if l.snapshotsOut.Load() > 0 {
 		l.node.HoldLog()

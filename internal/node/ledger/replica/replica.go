@@ -42,8 +42,8 @@ type Replica struct {
 	loop    *loop
 	scrubs  atomic.Uint64
 	// floorSync is the number of the one under way, or zero.
-	floorSync, floorSyncs atomic.Uint64
-	astray, strict        atomic.Bool
+	floorSync, floorSyncs   atomic.Uint64
+	astray, strict, lenient atomic.Bool
 	// listeners are those of notes, by topic.
 	listeners map[string]func(from int, data []byte)
 
@@ -147,6 +147,9 @@ func (r *Replica) Outvoted() uint64 { return r.shelf.Outvoted() }
 // SetAstray says whether the application has found its state to be wrong. Such a replica
 // signs no snapshot, does not count among Config.Signers, and hands the lead over.
 func (r *Replica) SetAstray(astray bool) { r.astray.Store(astray) }
+
+// SetLenient says whether ledger time may run on while the disks or the links are slow, so long as they get no slower.
+func (r *Replica) SetLenient(lenient bool) { r.lenient.Store(lenient) }
 
 // SetStrict says whether ledger time should stop as soon as too few replicas keep up in applying, and not two seconds later.
 func (r *Replica) SetStrict(strict bool) { r.strict.Store(strict) }

@@ -112,7 +112,11 @@ func (s *State) judge(steps []step) {
 	steps[0].judged = true
 }
 
+// Steps implements [replica.Stepper].
+func (s *State) Steps() uint64 { return s.steps.Load() }
+
 func (s *State) apply(step step) rules.Result {
+	s.steps.Add(1)
 	if step.refusal != nil {
 		step.Command = nil
 	}
