@@ -12,6 +12,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -93,6 +94,19 @@ func (l *Ledger) Settings(ctx context.Context) (evidence.Settings, error) {
 		return evidence.Settings{}, err
 	}
 	return l.Network.Settings(response.Proof)
+}
+
+// Moved returns, by number, the address of each replica that has been found elsewhere than its charter says.
+func (l *Ledger) Moved(ctx context.Context) map[int]string {
+	_, _ = l.Status(ctx) // the client learns from any answer
+	l.AwaitMoves()
+	moved := map[int]string{}
+	for i, replica := range l.Network.Era().Network.Replicas {
+		if found := strings.TrimPrefix(l.Pool.URL(i), "https://"); found != replica.Address {
+			moved[i+1] = found
+		}
+	}
+	return moved
 }
 
 // SubmitOnceOpen keeps trying until the log shows these settings or later ones, or ctx ends.

@@ -69,9 +69,11 @@ func proposeCommand() *cobra.Command {
 				flag.Value.Set(given.Value.String()) // it has been parsed once
 			}
 		})
-		if next.Gateways, err = changeGateways(next.Gateways, added, dropped, c.Genesis().AllowPrivate); err != nil {
+		before := next.Gateways
+		if next.Gateways, err = changeGateways(before, added, dropped, c.Genesis().AllowPrivate); err != nil {
 			return err
 		}
+		followGateways(&next.Settings, before)
 		if next.Shards, err = shards.apply(next.Settings, c.Evidence().Era().Network.Roster()); err != nil {
 			return err
 		}

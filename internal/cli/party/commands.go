@@ -212,15 +212,19 @@ Compare the id that it prints with all of them by voice, and start your nodes wh
 		if _, err := n.plan(own); err != nil {
 			return command.UsageError{Err: err}
 		}
+		key, err := keyfile.Read(f.path(keeperKey))
+		if err := cmp.Or(err, f.setStake(n.inForce.MinStake)); err != nil {
+			return err
+		}
 		exchange, err := s.host(w, len(n.present().Replicas), n.admitting(w), "admit")
 		if err != nil {
 			return err
 		}
 		r, err := n.draft(ctx, exchange, f, own)
 		if err == nil {
-			r.write(w, n.inForce.Settings)
+			r.write(w, n)
 			fmt.Fprintln(w, "Read all of that id to the others, by voice or face to face. Waiting for them to sign.")
-			err = r.gatherSignatures(ctx, exchange, nil)
+			err = r.vouch(ctx, exchange, key)
 		}
 		if exchange.End(err); err != nil {
 			return command.WithHint(err, "nothing was kept, and the network is as it was; all may begin again")
@@ -245,7 +249,7 @@ func admitCommand() *cobra.Command {
 signs only when you say that the newcomer and all the others have the same id. It then
 waits for the newcomer's nodes, hands over, and gives the newcomer some coins.
 
-If it is stopped after all have signed, run it again with no invitation.`,
+If it is stopped after it has signed, run it again with no invitation.`,
 		Args: cobra.RangeArgs(1, 2),
 	}
 	keyPath := cmd.Flags().String("keeper-key", "", "the `file` of your keeper's key (default keeper.key in the folder)")
@@ -290,16 +294,14 @@ func (f folder) approve(ctx context.Context, in io.Reader, w io.Writer, g *genes
 	}
 	r, err := n.draft(ctx, exchange, f, claim{Network: n.id(), Seat: at + 1})
 	if err == nil {
-		r.write(w, n.inForce.Settings)
+		r.write(w, n)
 		err = confirm(ctx, in, w)
 	}
 	if err == nil {
-		err = r.gatherSignatures(ctx, exchange, key)
+		err = command.WithHint(r.sign(ctx, exchange, f, key), "this party may have signed; if the others go on, run this again with no invitation")
 	}
-	if exchange.End(err); err != nil {
-		return err
-	}
-	return r.keep(f)
+	exchange.End(err)
+	return err
 }
 
 func confirm(ctx context.Context, in io.Reader, w io.Writer) error {

@@ -175,7 +175,7 @@ func (s site) writeFiles(f folder) error {
 	}
 	for kind, more := range map[string]string{
 		ledger:   "data = ledger/data\nlisten = " + s.replicaListens() + "\n",
-		operator: fmt.Sprintf("data = operator/data\nstake = %d\n", genesis.Recommended().MinStake),
+		operator: "data = operator/data\n" + stakeLine(genesis.Recommended().MinStake),
 		gateway:  serving,
 	} {
 		files[kind+".conf"] = fmt.Sprintf("genesis = %s\nkeys = %s/keys\nadmin = %s\n%s", genesisFile, kind, admins[kind], more)
@@ -201,6 +201,19 @@ func (s site) writeFiles(f folder) error {
 	}
 	return nil
 }
+
+// setStake has the operator stake the least that a running network takes, if that is more than a new one's.
+func (f folder) setStake(least uint64) error {
+	settings, err := os.ReadFile(f.path("operator.conf"))
+	if err != nil {
+		return err
+	}
+	usual := genesis.Recommended().MinStake
+	raised := strings.Replace(string(settings), stakeLine(usual), stakeLine(max(least, usual)), 1)
+	return durable.WriteFile(f.path("operator.conf"), []byte(raised), 0o644)
+}
+
+func stakeLine(stake uint64) string { return fmt.Sprintf("stake = %d\n", stake) }
 
 // submitNames has the gateway put the names in force, which takes no further command.
 func (f folder) submitNames(d founded) error {

@@ -29,7 +29,8 @@ import (
 
 const (
 	handoverFolder = "handover"
-	// signedFile, in that folder, has the charter once all have signed it. newcomerFile is there until the newcomer has been paid.
+	// signedFile, in that folder, has the charter from when this party signs it, and the signatures once it has them all.
+	// newcomerFile is there until the newcomer has been paid.
 	signedFile, newcomerFile = "signed.json", "newcomer.json"
 )
 
@@ -45,6 +46,8 @@ type claim struct {
 type network struct {
 	eras    *era.Chain
 	inForce evidence.Settings
+	// moved has, by number, the address of each replica that answers elsewhere than its charter says.
+	moved map[int]string
 }
 
 func (n network) present() *genesis.Genesis { return n.eras.Present().Network }
@@ -63,7 +66,7 @@ func readNetwork(ctx context.Context, g *genesis.Genesis) (network, error) {
 	if err != nil {
 		return network{}, fmt.Errorf("reading the settings from the replicas: %v", err)
 	}
-	return network{ledger.Network.Eras(), inForce}, inForce.CheckWhole()
+	return network{ledger.Network.Eras(), inForce, ledger.Moved(ctx)}, inForce.CheckWhole()
 }
 
 // admitting is the newcomer's look at each party that stays.
@@ -99,13 +102,14 @@ func (n network) plan(offer claim) (handover.Paper, error) {
 		return handover.Paper{}, errors.New("the newcomer's clock is ahead of this machine's")
 	}
 	m, leaver := *offer.Newcomer, next.PartyOf(seats[offer.Seat-1].Key)
-	next.Gateways = slices.DeleteFunc(slices.Clone(next.Gateways), func(g genesis.Gateway) bool { return bytes.Equal(g.Key, leaver.Gateway) })
+	gone := n.gatewayOf(leaver, next.Settings)
+	next.Gateways = slices.DeleteFunc(slices.Clone(next.Gateways), func(g genesis.Gateway) bool { return bytes.Equal(g.Key, gone) })
 	var others []member
 	next.Parties = nil
 	for i, seat := range seats {
 		if party := n.inForce.PartyOf(seat.Key); i+1 == offer.Seat {
 			next.Parties = append(next.Parties, m.Party)
-		} else if others = append(others, member{Party: party, Address: seat.Address}); party.Name != "" {
+		} else if others = append(others, member{Party: party, Address: cmp.Or(n.moved[i+1], seat.Address)}); party.Name != "" {
 			next.Parties = append(next.Parties, party)
 		}
 	}
@@ -116,7 +120,7 @@ func (n network) plan(offer claim) (handover.Paper, error) {
 	if err := cmp.Or(m.check(n.present().AllowPrivate), m.checkApart(others), next.CheckFifth()); err != nil {
 		return handover.Paper{}, err
 	}
-	wish := handover.Wish{Newcomers: map[int]handover.Newcomer{offer.Seat: {Address: m.Address}}}
+	wish := handover.Wish{Newcomers: map[int]handover.Newcomer{offer.Seat: {Address: m.Address}}, Moved: n.moved}
 	return handover.Plan(n.eras, next, wish, time.UnixMilli(offer.TimeMs))
 }
 
@@ -164,32 +168,54 @@ func (f folder) readCharter(g *genesis.Genesis, name string) (handover.Change, e
 	return paper.Open(g)
 }
 
-func (r replacement) write(w io.Writer, before genesis.Settings) {
-	fmt.Fprintf(w, "%q takes seat %d from %q:\n", r.newcomer.Name, r.seat, before.PartyOf(r.From.Replicas[r.seat-1].Key).Name)
+func (r replacement) write(w io.Writer, before network) {
+	fmt.Fprintf(w, "%q takes seat %d from %q:\n", r.newcomer.Name, r.seat, before.inForce.PartyOf(r.From.Replicas[r.seat-1].Key).Name)
 	writeParties(w, r.To, r.To.Settings)
+	before.writeStrayGateways(w, r.To.Settings)
 	fmt.Fprintln(w)
 	writeID(w, "Era", r.ID())
 }
 
-// gatherSignatures adds everybody's to the charter. The newcomer has no key to give.
-func (r replacement) gatherSignatures(ctx context.Context, exchange rendezvous.Exchange, key ed25519.PrivateKey) error {
-	type signature struct {
-		Keeper    genesis.Hex `json:"keeper"`
-		Signature genesis.Hex `json:"signature"`
+// A signature is a keeper's. That of a party that stays is of the charter, and the newcomer's is of its account.
+type signature struct {
+	Keeper    genesis.Hex `json:"keeper"`
+	Signature genesis.Hex `json:"signature"`
+}
+
+// accountMessage ties the newcomer's account to the id, which covers its keeper's key but not that.
+func (r replacement) accountMessage() []byte {
+	return fmt.Appendf(nil, "quorumglass newcomer's account v1\n%x\n%x", r.ID(), []byte(r.newcomer.Account))
+}
+
+// vouch takes the newcomer's part in the signing, with its keeper's key.
+func (r replacement) vouch(ctx context.Context, exchange rendezvous.Exchange, key ed25519.PrivateKey) error {
+	_, err := r.gatherSignatures(ctx, exchange, signature{r.newcomer.Keeper, ed25519.Sign(key, r.accountMessage())})
+	return err
+}
+
+// sign takes the part of a party that stays. Once its signature is sent the others can hand over, so it first saves what it needs to follow them.
+func (r replacement) sign(ctx context.Context, exchange rendezvous.Exchange, f folder, key ed25519.PrivateKey) error {
+	if err := r.keep(f, false); err != nil {
+		return err
 	}
-	var own signature
-	if key != nil {
-		signed := era.Sign(r.Era.Charter, key)
-		own = signature{signed.Keeper, signed.Signature}
-	}
-	all, _, err := round(ctx, exchange, own)
+	signed := era.Sign(r.Era.Charter, key)
+	newcomers, err := r.gatherSignatures(ctx, exchange, signature{signed.Keeper, signed.Signature})
 	if err != nil {
 		return err
+	}
+	return r.keep(f, ed25519.Verify(ed25519.PublicKey(r.newcomer.Keeper), r.accountMessage(), newcomers.Signature))
+}
+
+// gatherSignatures adds those of the parties that stay to the charter, and returns the newcomer's.
+func (r replacement) gatherSignatures(ctx context.Context, exchange rendezvous.Exchange, own signature) (signature, error) {
+	all, _, err := round(ctx, exchange, own)
+	if err != nil {
+		return signature{}, err
 	}
 	var signatures []*api.Era_Signature
 	for _, s := range all[1:] {
 		signatures = append(signatures, &api.Era_Signature{Keeper: s.Keeper, Signature: s.Signature})
 	}
 	r.Era = era.Signed(r.Era.Charter, signatures...)
-	return era.CheckSigned(r.Era, r.From.Roster())
+	return all[0], era.CheckSigned(r.Era, r.From.Roster())
 }

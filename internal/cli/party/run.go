@@ -16,6 +16,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/cli/doctor"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/home"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
@@ -37,6 +38,10 @@ func (f folder) run(ctx context.Context, logs io.Writer) error {
 	}
 	var running sync.WaitGroup
 	for _, kind := range kinds {
+		if left := f.path(operator, "keys", "left"); kind == operator && home.Exists(left) { // as in its unit
+			log(kind, "has left the network; to stake again, remove "+left)
+			continue
+		}
 		running.Go(func() {
 			// An operator that has left exits with 0, and must not join again.
 			for err := f.runNode(ctx, program, kind, log); ctx.Err() == nil && (err != nil || kind != operator); err = f.runNode(ctx, program, kind, log) {

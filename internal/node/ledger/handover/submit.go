@@ -170,6 +170,23 @@ func (c Change) SubmitInLull(ctx context.Context, dialer transport.Dialer, patie
 	}
 }
 
+// AwaitRecord is [Change.Submit] for a keeper who lacks the others' signatures, and so leaves the submitting to them.
+func (c Change) AwaitRecord(ctx context.Context, dialer transport.Dialer, waiting func(why error)) (*era.Chain, error) {
+	chain, err := eras.Follow(c.From, c.Records)
+	if err != nil {
+		return nil, err
+	}
+	seats := Dial(dialer, c.To.Replicas...)
+	defer seats.Close()
+	for !c.hasBegun(ctx, seats, chain) {
+		waiting(errors.New("another keeper has yet to submit the charter; if none has every signature, all must begin again"))
+		if sleep.For(ctx, retry) != nil {
+			return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "the charter is not known to be logged")
+		}
+	}
+	return chain, nil
+}
+
 func lasts(err error) bool {
 	switch api.ReasonOf(err) {
 	case api.Reason_REASON_MALFORMED, api.Reason_REASON_BAD_SIGNATURE, api.Reason_REASON_NOT_ALLOWED, api.Reason_REASON_TOO_LATE:
