@@ -136,6 +136,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A stub that came while its connection waited was dated late](stub-dated-after-its-turn.md)
 - [Readers were told that the others served, against a gateway's word](others-served-against-a-word.md)
 - [A receipt that proved a fork was called a bad receipt](fork-called-a-bad-receipt.md)
+- [doctor passed a ledger that knew that it had lost writes](doctor-passes-lost-writes.md)
 - [Replacing a party went by its old gateway, address and stake](replacement-goes-by-old-facts.md)
 - [An interrupted admit paid the newcomer twice, or could not be run again](admit-pays-twice.md)
 - [Slow disks were booked as an outage, and a slow replica refused its callers](slow-disks-booked-as-outage.md)

@@ -24,6 +24,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/witnesses"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -115,6 +116,10 @@ func Examine(ctx context.Context, config Config) []Finding {
 	}
 	if config.KeysDir != "" && serving > 0 {
 		findings = append(findings, e.identity(ctx)...)
+	}
+	if config.KeysDir != "" && witnesses.KeepsConflict(config.KeysDir) {
+		findings = append(findings, ill("log", `stop the replicas, and look for `+witnesses.ConflictName+` in the runbook`,
+			"confirmed writes may be missing: a gateway has shown a checkpoint that this replica's log lacks"))
 	}
 	dirs := []string{config.KeysDir, config.DataDir}
 	if _, err := os.Stat(config.DataDir); errors.Is(err, fs.ErrNotExist) && !e.isReplica() {

@@ -3,6 +3,7 @@ package doctor_test
 import (
 	"errors"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/cli/doctor"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/witnesses"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -42,6 +44,12 @@ func TestExamine(t *testing.T) {
 		{"certificate: unusable", func(c *doctor.Config) { c.CertFile = network.GenesisPath }},
 		{"identity: no operator, nor a gateway", func(c *doctor.Config) { c.KeysDir = unlisted }},
 		{"identity: no registered operator", func(c *doctor.Config) { c.KeysDir, c.DataDir = unlisted, unlisted }},
+		{"log: confirmed writes may be missing", func(c *doctor.Config) {
+			c.KeysDir = t.TempDir()
+			if err := os.WriteFile(filepath.Join(c.KeysDir, witnesses.ConflictName), nil, 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}},
 		{"box 1 of shard 0: takes no ballots", func(*doctor.Config) { network.Boxes[0].Kill() }},
 		{"gateway " + network.GatewayURLs()[0] + ": unreachable", func(c *doctor.Config) {
 			c.Gateways, c.KeysDir = nil, network.Gateways[0].KeysDir
