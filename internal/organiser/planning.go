@@ -3,6 +3,7 @@ package organiser
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"slices"
 	"time"
@@ -30,29 +31,26 @@ func (d *Desk) beginChange(ctx context.Context, id string, request rollchange.Re
 	if err != nil {
 		return err
 	}
-	var counted client.Roll
-	var unsealed []*api.Job
+	var seen sighting
 	if p.Standing != nil {
-		unsealed, err = d.readForAmendment(ctx, id, request)
+		seen.unsealed, err = d.readForAmendment(ctx, id, request)
 	} else {
-		counted, err = d.witnessedRoll(ctx, id)
+		seen.counted, err = d.witnessedRoll(ctx, id)
 	}
 	if err != nil {
 		return err
 	}
-	var elections election.UnderWay
 	if request.MayMove() && len(p.Job.Spec().GetBreakdowns()) > 0 {
-		if elections, err = d.electionsAmong(ctx, unsealed); err != nil {
+		if seen.elections, err = d.electionsAmong(ctx, seen.unsealed); err != nil {
 			return err
 		}
 	}
-	var plan rollchange.Plan
-	err = d.db.Transact(func(tx *store.Tables) (err error) {
-		if p, err = tx.Polls.Get(id); err == nil {
-			plan, err = d.planChange(tx, p, request, counted, unsealed, elections)
+	p, plan, open, err := d.planChange(id, request, seen)
+	if errors.Is(err, rollchange.ErrNeedsCast) {
+		if seen.cast, err = d.weightsCast(ctx, open); err == nil {
+			p, plan, _, err = d.planChange(id, request, seen)
 		}
-		return err
-	})
+	}
 	if err == nil && to != nil {
 		err = to(plan, p.Ledger.Revision)
 	}
@@ -79,19 +77,46 @@ func (d *Desk) electionsAmong(ctx context.Context, unsealed []*api.Job) (electio
 	return election.FindUnderWay(ctx, c, unsealed)
 }
 
-func (d *Desk) planChange(tx *store.Tables, p *Poll, request rollchange.Request, counted client.Roll, unsealed []*api.Job, elections election.UnderWay) (_ rollchange.Plan, err error) {
-	var unread error
-	r := d.rollOf(p, tx.Members.Each(p, &unread), counted)
-	if p.Standing != nil {
-		r.Guard = func(from, to uint32) ([]uint64, error) { return elections.Guard(from, to, time.Now()) }
-		r.Open, err = openPolls(tx, p, unsealed)
-		err = cmp.Or(p.Need(Voting), err)
+// weightsCast is by poll.
+func (d *Desk) weightsCast(ctx context.Context, open []rollchange.OpenPoll) (map[uint64]map[uint32]uint64, error) {
+	c, err := d.connect()
+	cast := map[uint64]map[uint32]uint64{}
+	for _, p := range open {
+		if err == nil && p.IsByWeight() {
+			cast[p.Number], err = election.WeightsCast(ctx, c, p.Number)
+		}
 	}
-	if err := cmp.Or(err, p.CheckIdle()); err != nil {
-		return rollchange.Plan{}, err
-	}
-	plan, err := r.Plan(request)
-	return plan, cmp.Or(unread, err)
+	return cast, err
+}
+
+// A sighting is what was read from the network for a plan, and is not in the store.
+type sighting struct {
+	counted   client.Roll
+	unsealed  []*api.Job
+	elections election.UnderWay
+	cast      map[uint64]map[uint32]uint64
+}
+
+// planChange also returns what it planned from.
+func (d *Desk) planChange(id string, request rollchange.Request, seen sighting) (p *Poll, plan rollchange.Plan, open []rollchange.OpenPoll, err error) {
+	err = d.db.Transact(func(tx *store.Tables) (err error) {
+		if p, err = tx.Polls.Get(id); err != nil {
+			return err
+		}
+		var unread error
+		r := d.rollOf(p, tx.Members.Each(p, &unread), seen.counted)
+		if p.Standing != nil {
+			r.Guard = func(from, to uint32) ([]uint64, error) { return seen.elections.Guard(from, to, time.Now()) }
+			open, err = openPolls(tx, p, seen)
+			r.Open, err = open, cmp.Or(p.Need(Voting), err)
+		}
+		if err := cmp.Or(err, p.CheckIdle()); err != nil {
+			return err
+		}
+		plan, err = r.Plan(request)
+		return cmp.Or(unread, err)
+	})
+	return p, plan, open, err
 }
 
 func (d *Desk) rollOf(p *Poll, members iter.Seq[Member], counted client.Roll) rollchange.Roll {
@@ -133,24 +158,25 @@ func (d *Desk) readForAmendment(ctx context.Context, front string, request rollc
 		return nil, err
 	}
 	// Ending a stolen link waits for nothing that it can do without.
-	if err := d.readOpenPolls(ctx, c, p, len(request.Join) > 0); err != nil || !(request.MayAdd() || request.Delegate.Gives()) {
+	if err := d.readOpenPolls(ctx, c, p, len(request.Join) > 0); err != nil || !(request.MayAdd() || len(request.Leave) > 0 || request.Delegate.Gives()) {
 		return nil, err
 	}
 	return voting.New(c).UnsealedOf(ctx, p.Number)
 }
 
 // openPolls describes those of a standing roll to the core.
-func openPolls(tx *store.Tables, front *Poll, unsealed []*api.Job) (open []rollchange.OpenPoll, _ error) {
+func openPolls(tx *store.Tables, front *Poll, seen sighting) (open []rollchange.OpenPoll, _ error) {
 	known, err := pollsUnderWay(tx, front)
 	if err != nil {
 		return nil, err
 	}
-	unknown, err := unknownPolls(tx, front, unsealed)
+	unknown, err := unknownPolls(tx, front, seen.unsealed)
 	if err != nil {
 		return nil, err
 	}
 	for _, p := range append(known, unknown...) {
 		o := rollchange.OpenPoll{ID: p.ID, Number: p.Number, Spec: p.Job.Spec(), Admitted: p.Admitted, Counted: p.Job.ElectorateNow().Size, LacksTurnout: p.LacksTurnout(), InMeeting: p.InMeeting}
+		o.LacksHistory, o.HasClosed, o.Cast = p.LacksHistory(), !time.Now().Before(p.Closes()), seen.cast[p.Number]
 		if o.Shifts, err = tx.History.Shifts(p); err != nil {
 			return nil, err
 		}

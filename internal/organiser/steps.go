@@ -100,7 +100,7 @@ func (d *Desk) takeSteps(ctx context.Context, p *Poll, limit Limit) (made int, e
 			next.Change.Write = signed.Write
 		}
 		if err := d.takeStep(ctx, p, next.Change, members, limit); err != nil {
-			return i, rollchange.NamingTheVoter(err, members)
+			return i, rollchange.NamingTheVoter(err, next.Change, members)
 		}
 	}
 	return len(a.Steps), nil

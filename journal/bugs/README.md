@@ -711,6 +711,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Deleting an election said that its voters were removed, and left them all](deleted-election-leaves-its-roll.md)
 - [An election's invitation said that voting closes in 2200](invitation-closes-in-2200.md)
 - [Lists and turnout counted members who had left](turnout-counts-members-who-left.md)
+- [Shares that changed hands voted twice](shares-voted-twice.md)
 
 ## Reviews of the fixes
 

@@ -17,15 +17,18 @@ import (
 // polls that they must not have voted in, and the ledger may refuse it. That must leave nothing half made, and must not
 // be on account of somebody who only leaves. So those members, and no others, are in the amendment's first write.
 
-// guardMoves puts the movers first. One who has left and comes back in another group is a mover too.
+// guardMoves puts the movers first. One who has left and comes back in another group is a mover too, and so is one whose weight may pass to others.
 func (d *draft) guardMoves() error {
+	lighter, err := d.guardWeights()
+	if err != nil {
+		return err
+	}
 	var movers, others []memberChange
 	guards := map[[2]uint32][]uint64{}
 	for _, c := range d.changes {
 		move, isMove := c.cells(d.Job.Spec())
 		polls, isKnown := guards[move]
 		if isMove && !isKnown && d.Guard != nil {
-			var err error
 			polls, err = d.Guard(move[0], move[1])
 			if closed, ok := errors.AsType[election.ClosedError](err); ok {
 				return Error{Obstacle: MovesTooLate, Voter: c.before.Voter, Count: closed.Poll}
@@ -34,7 +37,11 @@ func (d *draft) guardMoves() error {
 			}
 			guards[move], d.guarded = polls, append(d.guarded, polls...)
 		}
-		if len(polls) > 0 {
+		weighted := lighter[c.after.ID]
+		if len(weighted) > 0 {
+			d.lighter, d.guarded = append(d.lighter, c.after.Serial), append(d.guarded, weighted...)
+		}
+		if len(polls)+len(weighted) > 0 {
 			movers = append(movers, c)
 		} else {
 			others = append(others, c)
@@ -86,15 +93,17 @@ func (d *draft) electorates(after organising.Crowds) (sizes map[uint64]uint32) {
 	return sizes
 }
 
-// NamingTheVoter turns the ledger's refusal to move one of some members into an [Error]. It leaves any other as it is.
-func NamingTheVoter(err error, members []Member) error {
+// NamingTheVoter turns the ledger's refusal of a change, for one of its members who has voted, into an [Error]. It leaves any other as it is.
+func NamingTheVoter(err error, change *Change, members []Member) error {
 	if api.ReasonOf(err) != api.Reason_REASON_ALREADY_VOTED {
 		return err
 	}
 	named := Error{Obstacle: MovesAVoter}
 	// The ledger remembers only the words of its answer, and not the list of numbers. Without them the member goes unnamed.
 	if at := slices.IndexFunc(members, func(v Member) bool { return strings.Contains(err.Error(), fmt.Sprintf("voter %d ", v.Serial)) }); at >= 0 {
-		named.Voter = members[at].Voter
+		if named.Voter = members[at].Voter; slices.Contains(change.Lighter, members[at].Serial) {
+			named.Obstacle = WeightVotesTwice
+		}
 	}
 	return named
 }

@@ -9,7 +9,8 @@
 //  1. draft.go reads the members once, and finds those whom the request names.
 //  2. edit.go turns the request into a list of members, each as they were and as they will be.
 //  3. checks.go holds that list to the rules: nobody twice, room in every open poll, and no vote shown unasked.
-//     A poll's own roll is here a roll with one open poll. contests.go adds what an open election needs.
+//     A poll's own roll is here a roll with one open poll. contests.go adds what an open election needs,
+//     and weights.go keeps weight from voting twice.
 //
 // They differ in what the ledger keeps of the list, and so in how an old copy of the store finds that it is old.
 // own.go and census.go have that for a poll's own roll, and standing.go for the other kind.

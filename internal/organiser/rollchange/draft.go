@@ -28,14 +28,18 @@ type draft struct {
 	// doubted are those whose link another copy of the store has changed.
 	doubted  []Member
 	suspects *suspects
+	// lighterThanCast have voted in an open poll with more weight than they now have.
+	lighterThanCast []Member
 	// sharers are the members whose mail goes to the inbox of a renewal's address.
 	sharers []Member
 
 	// changes has those with a number first, and then the newcomers.
 	changes []memberChange
-	// movers is how many of the first changes take a member to other contests. They must not have voted in the guarded polls.
+	// movers is how many of the first changes take a member to other contests, or take weight from them. They must not have voted in the guarded polls.
 	movers  int
 	guarded []uint64
+	// lighter has the voter numbers of the second kind.
+	lighter []uint32
 	// named, corrected and replaces are as in an [Amendment].
 	named, corrected []Member
 	replaces         *uint32
@@ -81,6 +85,9 @@ func newDraft(r Roll, request Request) *draft {
 		key := v.Key()
 		if !isNamed[key] && (v.Weight > 0 || len(r.Open) > 0) {
 			d.twins.see(v)
+		}
+		if slices.ContainsFunc(r.Open, func(p OpenPoll) bool { return p.Cast[v.Serial] > v.Weight }) {
+			d.lighterThanCast = append(d.lighterThanCast, v)
 		}
 		if v.Proxy.Given {
 			d.givers = append(d.givers, v)

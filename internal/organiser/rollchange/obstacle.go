@@ -71,6 +71,7 @@ const (
 	HoldsEnough
 	OtherPollOpen
 	ProxiesLapsed
+	WeightVotesTwice
 )
 
 const tickDifferent = "tick “This is a different person”."
@@ -112,30 +113,31 @@ var obstacleWords = map[Obstacle]string{
 	NumberWithdrawn:  "Voter number {number} has been revoked for good.",
 	StaleRoll: "This roll has been changed from another copy of this console, or since the backup that you restored. " +
 		"Use the latest copy. If that is lost, duplicate the roll, check its members, and send out the new links.",
-	BeingAmended:    "The roll is still being changed. Try again when the network has answered.",
-	EndsMany:        "This would end {count} members' links.",
-	MayHaveMoved:    "Some leave and some join while poll {count} is open, and one whose address has changed could vote twice.",
-	OpenPollFull:    "Poll {count} is open, and has no room for more. Try again once it has closed.",
-	Namesake:        "{voter} has a link already, and has had this name or address, or one like it. If it is the same person, replace their link. If not, " + tickDifferent,
-	MayBeBack:       "{voter} has left, and may have voted in poll {count}, which is open. If it is the same person, add them as they were, and then replace their link. If not, " + tickDifferent,
-	TwoSpellings:    "{voter} and another newcomer have two spellings of one mailbox. If it is the same person, add them once. If not, " + tickDifferent,
-	MovesAVoter:     "{voter} has voted, and cannot be moved to another constituency until the election has closed.",
-	MovesTooLate:    "{voter} may have voted in poll {count}, which has closed, and cannot be moved to another constituency until the rest of the election has.",
-	MovesTooMany:    "While an election is open, at most {count} members can be moved to other constituencies at once.",
-	LeaversAddress:  "{voter} was the address of a member who has left. To bring them back, add them.",
-	RemakeMustWait:  "This copy of the roll is out of date, and cannot be remade while poll {count} is open.",
-	RemakeEndsLinks: "This copy of the roll is out of date, and to remake it would end {count} links.",
-	NumbersUnseen:   "Voter numbers from {number} on may have been given out elsewhere, and {voter} may have one of them.",
-	NeedsMemberNo:   "This roll goes by member numbers, and {voter} has none.",
-	HasNoMemberNos:  "This roll was made without member numbers, and cannot be given them. Make a new roll from this file.",
-	NamesSeveral:    "Several members have “{voter}”. Choose one from the list.",
-	Renumbered:      "{voter} is in this list under another number, with the same name and address. If a spreadsheet has changed the number, mend it. If they are to vote under both, " + tickDifferent,
-	HolderHasGiven:  "{voter} has given their own proxy, and so cannot hold one.",
-	GiverHolds:      "{voter} holds a proxy, which cannot be passed on. Withdraw that first.",
-	HoldsEnough:     "{voter} holds as many proxies as one member may, which is {count}.",
-	OtherPollOpen:   "Poll {count} is open, and is not one of the meeting's motions. The holder could vote in it for {voter}, who no longer could. To accept that, tick “In other open polls too”.",
-	ProxiesLapsed:   "The proxies have ended with the meeting, and their givers have no links yet. Press “End every proxy” under Proxies.",
-	NothingToRecall: "This console knows of that link already. Open “Add a voter” again.",
+	BeingAmended:     "The roll is still being changed. Try again when the network has answered.",
+	EndsMany:         "This would end {count} members' links.",
+	MayHaveMoved:     "Some leave and some join while poll {count} is open, and one whose address has changed could vote twice.",
+	OpenPollFull:     "Poll {count} is open, and has no room for more. Try again once it has closed.",
+	Namesake:         "{voter} has a link already, and has had this name or address, or one like it. If it is the same person, replace their link. If not, " + tickDifferent,
+	MayBeBack:        "{voter} has left, and may have voted in poll {count}, which is open. If it is the same person, add them as they were, and then replace their link. If not, " + tickDifferent,
+	TwoSpellings:     "{voter} and another newcomer have two spellings of one mailbox. If it is the same person, add them once. If not, " + tickDifferent,
+	MovesAVoter:      "{voter} has voted, and cannot be moved to another constituency until the election has closed.",
+	MovesTooLate:     "{voter} may have voted in poll {count}, which has closed, and cannot be moved to another constituency until the rest of the election has.",
+	MovesTooMany:     "While a poll is open, at most {count} members can be moved to other constituencies, or lose weight to others, at once.",
+	WeightVotesTwice: "{voter} has voted in a poll that is still open. With weight taken from them and given to others, it could vote twice. Make this change once the poll has closed.",
+	LeaversAddress:   "{voter} was the address of a member who has left. To bring them back, add them.",
+	RemakeMustWait:   "This copy of the roll is out of date, and cannot be remade while poll {count} is open.",
+	RemakeEndsLinks:  "This copy of the roll is out of date, and to remake it would end {count} links.",
+	NumbersUnseen:    "Voter numbers from {number} on may have been given out elsewhere, and {voter} may have one of them.",
+	NeedsMemberNo:    "This roll goes by member numbers, and {voter} has none.",
+	HasNoMemberNos:   "This roll was made without member numbers, and cannot be given them. Make a new roll from this file.",
+	NamesSeveral:     "Several members have “{voter}”. Choose one from the list.",
+	Renumbered:       "{voter} is in this list under another number, with the same name and address. If a spreadsheet has changed the number, mend it. If they are to vote under both, " + tickDifferent,
+	HolderHasGiven:   "{voter} has given their own proxy, and so cannot hold one.",
+	GiverHolds:       "{voter} holds a proxy, which cannot be passed on. Withdraw that first.",
+	HoldsEnough:      "{voter} holds as many proxies as one member may, which is {count}.",
+	OtherPollOpen:    "Poll {count} is open, and is not one of the meeting's motions. The holder could vote in it for {voter}, who no longer could. To accept that, tick “In other open polls too”.",
+	ProxiesLapsed:    "The proxies have ended with the meeting, and their givers have no links yet. Press “End every proxy” under Proxies.",
+	NothingToRecall:  "This console knows of that link already. Open “Add a voter” again.",
 }
 
 // An Error is an [Obstacle] with what it concerns. It is also a [problem.Problem], in the console's words. The command line has its own.

@@ -106,6 +106,10 @@ type OpenPoll struct {
 	InMeeting bool
 	// LacksTurnout says that some who have voted are not known to have.
 	LacksTurnout bool
+	// LacksHistory says that Shifts may be incomplete. HasClosed says that its close has come, and it awaits its seal.
+	LacksHistory, HasClosed bool
+	// Cast has the weights that it has counted, by voter number. It is nil until [ErrNeedsCast].
+	Cast map[uint32]uint64
 }
 
 // A Shift is a member who has changed since a poll's launch.
@@ -115,6 +119,8 @@ type Shift struct {
 	Voted     bool
 	// Gone says that they had left, or been moved out of the poll, by its close or by now.
 	Gone bool
+	// First is their weight at the launch, and Most the highest since, whether or not the poll admits them.
+	First, Most uint64
 }
 
 // A Plan is stored before the network hears of it, and stays until its links can reach their members, so that it can be

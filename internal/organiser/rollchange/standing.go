@@ -121,7 +121,7 @@ func (d *draft) amendment() (*Amendment, *Headcount) {
 	addStep := func() {
 		change := &Change{Follows: d.Ledger.Revision + uint64(len(a.Steps)), Size: max(heads.numbers, d.Ledger.Size), Digest: heads.namedDigest()}
 		if len(a.Steps) == 0 {
-			change.UnlessVotedIn, change.ProxiesEndMs = d.guarded, d.proxiesEndMs()
+			change.UnlessVotedIn, change.Lighter, change.ProxiesEndMs = d.guarded, d.lighter, d.proxiesEndMs()
 		}
 		a.Steps = append(a.Steps, Step{change, len(a.Members)})
 	}

@@ -91,8 +91,9 @@ type Change struct {
 	// Digest is of the store's Own list, or else the one that the ledger has.
 	Digest []byte `json:"digest,omitempty"`
 	Own    bool   `json:"own,omitempty"`
-	// UnlessVotedIn is set if it moves members between contests.
+	// UnlessVotedIn is set if it moves members between contests, or takes weight from the Lighter voter numbers.
 	UnlessVotedIn []uint64 `json:"unless_voted_in,omitempty"`
+	Lighter       []uint32 `json:"lighter,omitempty"`
 	// ProxiesEndMs, if set, becomes a standing roll's.
 	ProxiesEndMs int64 `json:"proxies_end_ms,omitempty"`
 	// Write is the signed write, once there is one.

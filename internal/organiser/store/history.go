@@ -108,6 +108,7 @@ func (t History) Shifts(p *Poll) (map[uint32]rollchange.Shift, error) {
 		if h.since <= last && h.weight > moved.Then.Weight && (roll.Voter{Group: h.group}).IsAdmitted(spec) {
 			moved.Then.Weight, moved.Then.Group = h.weight, h.group
 		}
+		moved.First, moved.Most = h.weight, max(moved.Most, h.weight, h.now.Weight) // the earliest period comes last
 		all[h.now.ID] = moved
 	}
 	if err == nil && p.LacksHistory() {
