@@ -63,9 +63,6 @@ func (r *StandingRoll) forgetClosed(ctx context.Context) error {
 	if !r.book.admitted.Load().holds() {
 		return nil
 	}
-	open, err := r.openPolls(ctx)
-	if err == nil && len(open) == 0 {
-		r.book.admitted.Store(nil)
-	}
+	_, err := r.unsealedPolls(ctx)
 	return err
 }

@@ -53,7 +53,7 @@ func (n *Network) Close() { n.client().Close() }
 // LoadKey reads a key file made by "quorumglass key new".
 func LoadKey(path string) (ed25519.PrivateKey, error) { return inner.LoadKey(path) }
 
-// An UnsettledError says that it is not known yet whether a call took effect. Its [Reason] is
+// An UnsettledError says that it is not known yet whether a call took effect, or all of it. Its [Reason] is
 // Unavailable. To call again could pay twice: keep its Write, and give that to [Network.Settle].
 // Any other error of a write is final.
 type UnsettledError = inner.UnsettledError
@@ -61,13 +61,13 @@ type UnsettledError = inner.UnsettledError
 // Settle finds out what became of the Write of an [UnsettledError], and makes it if it still can be
 // made. It may be called at any time, and returns the number of the poll that was made or changed.
 // A cancellation or revocation that has expired stays unsettled if another has done the same.
+//
+// After a change of a standing roll it gives the open contests their sizes too. That takes the key, so after a restart call [Network.StandingRoll] as well.
 func (n *Network) Settle(ctx context.Context, write []byte) (uint64, error) {
-	id, err := n.client().Settle(ctx, write)
 	if w, _, unread := n.client().ReadWrite(write); unread == nil && w.GetChangeRoll() != nil {
-		change := w.GetChangeRoll()
-		n.rolls.of(change.Roll, change.Registrar).note(change, err)
+		return n.settleChange(ctx, write, w)
 	}
-	return id, err
+	return n.client().Settle(ctx, write)
 }
 
 // Reason names why the network refused a call, such as "AlreadyVoted" or "TooLate". It is empty for any other error.

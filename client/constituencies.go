@@ -45,19 +45,47 @@ func cellsOf(roll *organising.VoterRoll, list []Voter) []uint32 {
 	return cells
 }
 
-// noteLaunch needs the book's turn.
-func (r *StandingRoll) noteLaunch(roll *organising.VoterRoll, list []Voter, d *election.Draft) {
+// A seat is the cell to which a member is moved.
+type seat struct {
+	Place uint32 `json:"place"`
+	Cell  uint32 `json:"cell"`
+}
+
+// with moves a member. The receiver may be nil.
+func (s *seating) with(moved *seat) *seating {
+	if moved == nil || !s.holds() || int(moved.Place) >= len(s.cells) {
+		return s
+	}
+	next := &seating{slices.Clone(s.cells), s.untilMs}
+	next.cells[moved.Place] = moved.Cell
+	return next
+}
+
+// noteSeats takes a list's cells for the places that have none yet, and keeps them until some polls have closed.
+func (r *StandingRoll) noteSeats(roll *organising.VoterRoll, list []Voter, polls openPolls) {
+	r.book.mu.Lock()
+	defer r.book.mu.Unlock()
 	next := &seating{cells: cellsOf(roll, list)}
 	if last := r.book.seating.Load(); last.holds() {
 		next.untilMs = last.untilMs
-		copy(next.cells, last.cells)
+		copy(next.cells[:roll.Size], last.cells) // any beyond are of an enlargement that was not made
 	}
-	for _, request := range d.Requests {
-		_, latest := request.Spec.CloseRange()
+	for _, job := range polls {
+		_, latest := job.Spec().CloseRange()
 		next.untilMs = max(next.untilMs, latest)
-		r.book.admitted.Store(r.book.admitted.Load().with(list, request.Spec))
 	}
 	r.book.seating.Store(next)
+}
+
+// noteLaunch needs the book's turn.
+func (r *StandingRoll) noteLaunch(roll *organising.VoterRoll, list []Voter, d *election.Draft) {
+	var polls openPolls
+	for _, request := range d.Requests {
+		polls = append(polls, &api.Job{Requested: &api.Requested{Spec: request.Spec}})
+		r.book.admitted.Store(r.book.admitted.Load().with(list, request.Spec))
+		r.book.stakes.noteLaunch(roll.Revision, request.Spec, list)
+	}
+	r.noteSeats(roll, list, polls)
 }
 
 // Move withdraws a member's link, and [StandingRoll.Link] then gives one in another group. Members is the list as it was before.
@@ -70,15 +98,16 @@ func (r *StandingRoll) Move(ctx context.Context, place uint32, group string, mem
 	}
 	list := slices.Clone(members.Voters)
 	list[place].Group = group
-	err := r.change(ctx, list, func(roll *organising.VoterRoll) (*api.ChangeRoll, error) {
+	return r.change(ctx, edit{list: list, moved: &place, plan: func(roll *organising.VoterRoll, open openPolls) (*api.ChangeRoll, error) {
 		present, err := r.presentNow(roll, list)
 		if err == nil {
 			err = checkVoters(present, groupedAs(roll, new(api.JobSpec)), members.VotesMayShow)
 		}
-		if err == nil {
-			err = r.checkRoom(ctx, roll, list)
-		}
 		if err != nil {
+			return nil, err
+		}
+		r.noteSeats(roll, members.Voters, open.contests()) // so that a move which is refused seats nobody anew
+		if err := r.admit(ctx, roll, open, list); err != nil {
 			return nil, err
 		}
 		member, err := r.memberAt(roll, place)
@@ -87,17 +116,13 @@ func (r *StandingRoll) Move(ctx context.Context, place uint32, group string, mem
 		}
 		member.Generation = renewed(member.Generation)
 		cells := cellsOf(roll, []Voter{members.Voters[place], list[place]})
-		guarded, err := r.guard(ctx, roll.Id, cells[0], cells[1])
+		guarded, err := r.guard(ctx, roll, open, cells[0], cells[1])
 		return &api.ChangeRoll{Generations: []*api.Generation{member}, UnlessVotedIn: guarded}, err
-	})
-	if err == nil {
-		r.reseat(place, list[place])
-	}
-	return err
+	}})
 }
 
-func (r *StandingRoll) guard(ctx context.Context, roll uint64, from, to uint32) ([]uint64, error) {
-	unsealed, err := r.network.voter.UnsealedOf(ctx, roll)
+func (r *StandingRoll) guard(ctx context.Context, roll *organising.VoterRoll, open openPolls, from, to uint32) ([]uint64, error) {
+	unsealed, err := r.network.voter.UnsealedOf(ctx, roll.Id)
 	if err != nil {
 		return nil, err
 	}
@@ -105,36 +130,51 @@ func (r *StandingRoll) guard(ctx context.Context, roll uint64, from, to uint32) 
 	if err != nil {
 		return nil, err
 	}
-	return elections.Guard(from, to, time.Now())
-}
-
-func (r *StandingRoll) reseat(place uint32, voter Voter) {
-	for last := r.book.seating.Load(); last.holds() && int(place) < len(last.cells); last = r.book.seating.Load() {
-		next := &seating{slices.Clone(last.cells), last.untilMs}
-		if next.cells[place] = cellsOf(r.book.known(), []Voter{voter})[0]; r.book.seating.CompareAndSwap(last, next) {
-			return
+	guarded, err := elections.Guard(from, to, time.Now())
+	// The caller's list may be wrong about where they are now. They must not have voted in any contest that the new cell is not in.
+	for _, job := range open.contests() {
+		if !records.MeetsLimits(job.Spec().Electorate.Limits, roll.Breakdowns, to) {
+			guarded = append(guarded, job.Id)
 		}
 	}
+	slices.Sort(guarded)
+	return slices.Compact(guarded), err
 }
 
-// recount gives the open contests their sizes after a change. With no whole list, it only confirms those that were right before it.
-func (r *StandingRoll) recount(ctx context.Context, before, after *organising.VoterRoll, list []Voter) error {
-	if len(after.Breakdowns) == 0 {
-		return nil
-	}
-	open, err := r.openPolls(ctx)
-	if err != nil {
-		return err
-	}
-	sizes := election.Sizes{Revision: after.Revision, Voters: map[uint64]uint32{}}
-	for _, job := range open {
-		switch spec, last := job.Spec(), job.ElectorateNow(); {
-		case spec.GetElectorate() == nil || last.RollRevision == after.Revision:
-		case len(list) == int(after.Size):
-			sizes.Voters[job.Id] = max(last.Size, uint32(len(admittedBy(after, spec, r.present(after, spec.RollRevision, list)))))
-		case last.RollRevision == before.Revision:
-			sizes.Voters[job.Id] = last.Size
+// sequelOf gives the open contests their sizes after a change. With no whole list, it only confirms those that were right before it.
+func (r *StandingRoll) sequelOf(e edit, before, after *organising.VoterRoll, open openPolls) sequel {
+	next := sequel{Sizes: election.Sizes{Revision: after.Revision, Voters: map[uint64]uint32{}}}
+	var lists [][]uint32
+	if len(e.list) == int(after.Size) {
+		lists = append(lists, cellsOf(after, e.list))
+		if e.moved != nil {
+			next.Seat = &seat{*e.moved, lists[0][*e.moved]}
+		}
+		if seated := r.book.seating.Load().with(next.Seat); seated.holds() && len(seated.cells) == len(e.list) {
+			lists = append(lists, seated.cells) // the caller's list may lack a move that was made beside this one
 		}
 	}
-	return sizes.Set(ctx, r.network.organiser, r.payer, r.registrar)
+	owed := r.book.owedSizes()
+	for _, job := range open.contests() {
+		last := job.ElectorateNow()
+		size, isOwed := owed.Voters[job.Id]
+		for _, cells := range lists {
+			size = max(size, r.countIn(after, job.Spec(), cells))
+		}
+		isKnown := lists != nil || last.RollRevision == before.Revision || (isOwed && owed.Revision == before.Revision)
+		if isKnown && last.RollRevision != after.Revision {
+			next.Sizes.Voters[job.Id] = size
+		}
+	}
+	return next
+}
+
+// countIn includes those who have left since the contest's launch.
+func (r *StandingRoll) countIn(roll *organising.VoterRoll, spec *api.JobSpec, cells []uint32) (voters uint32) {
+	for place, cell := range cells {
+		if records.MeetsLimits(spec.Electorate.Limits, roll.Breakdowns, cell) && !roll.HadLeftBy(spec.RollRevision, r.PublicNumber(uint32(place))) {
+			voters++
+		}
+	}
+	return voters
 }

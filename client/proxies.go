@@ -44,13 +44,13 @@ func (r *StandingRoll) changeProxies(ctx context.Context, until time.Time, plan 
 	if !until.After(time.Now()) {
 		return errors.New("proxies need an end that has not passed")
 	}
-	return r.change(ctx, nil, func(roll *organising.VoterRoll) (*api.ChangeRoll, error) {
+	return r.change(ctx, edit{plan: func(roll *organising.VoterRoll, _ openPolls) (*api.ChangeRoll, error) {
 		raised, err := plan(roll)
 		if err == nil && roll.ProxiesEndMs == 0 {
 			err = r.network.organiser.CheckEndsProxies(ctx)
 		}
 		return &api.ChangeRoll{Generations: raised, ProxiesEndMs: until.UnixMilli()}, err
-	})
+	}})
 }
 
 // WithdrawProxy lets [StandingRoll.Link] give the giver a new link. A vote that was cast stands. It does nothing if they have given none.
@@ -65,7 +65,7 @@ func (r *StandingRoll) EndProxies(ctx context.Context) error {
 
 func (r *StandingRoll) withdrawProxies(ctx context.Context, isMeant func(serial uint32) bool) (err error) {
 	for areMore := true; areMore && err == nil; {
-		err = r.change(ctx, nil, func(roll *organising.VoterRoll) (*api.ChangeRoll, error) {
+		err = r.change(ctx, edit{plan: func(roll *organising.VoterRoll, _ openPolls) (*api.ChangeRoll, error) {
 			var raised []*api.Generation
 			for _, serial := range slices.Sorted(maps.Keys(roll.Generations)) {
 				if generation := roll.Generations[serial]; records.IsProxy(generation) && isMeant(serial) {
@@ -76,7 +76,7 @@ func (r *StandingRoll) withdrawProxies(ctx context.Context, isMeant func(serial 
 				return nil, nil
 			}
 			return &api.ChangeRoll{Generations: raised[:min(len(raised), records.MaxGenerations)]}, nil
-		})
+		}})
 	}
 	return err
 }

@@ -63,7 +63,7 @@ func (n *Network) CreateRoll(ctx context.Context, key ed25519.PrivateKey, member
 }
 
 // StandingRoll reads a roll that this package or the JavaScript module made with this key.
-// It learns of another program's changes only when it next writes.
+// It learns of another program's changes only when it next writes. It finishes any that [Network.Settle] could not without the key.
 func (n *Network) StandingRoll(ctx context.Context, key ed25519.PrivateKey, number uint64) (*StandingRoll, error) {
 	first, nonce, err := n.organiser.StandingRollAsMade(ctx, number)
 	if err != nil {
@@ -93,6 +93,10 @@ func (n *Network) StandingRoll(ctx context.Context, key ed25519.PrivateKey, numb
 	}
 	r := &StandingRoll{network: n, networkID: n.client().Genesis().ID(), payer: key, registrar: registrar, settings: settings, book: book}
 	r.shuffled = sync.OnceValue(func() []uint32 { return organising.ShuffledNumbers(registrar, int(first.Size)) })
+	book.opened.Store(r)
+	if err := book.payOwed(ctx); err != nil {
+		return nil, err
+	}
 	return r, nil
 }
 
@@ -133,6 +137,7 @@ func (r *StandingRoll) passAt(place uint32, voter Voter) (none inner.Pass, _ err
 	if err := cmp.Or(r.book.admitted.Load().check(place, voter.weight(spec)), r.book.seating.Load().check(place, cell)); err != nil {
 		return none, err
 	}
+	r.book.noteLink(member, voter.weight(spec))
 	terms := ballot.Terms{Roll: roll.Id, Serial: member.Serial, Generation: member.Generation, Group: cell, Weight: voter.weight(spec)}
 	return ballot.DerivePass(r.registrar, r.networkID, terms), nil
 }
@@ -155,9 +160,10 @@ func (r *StandingRoll) memberAt(roll *organising.VoterRoll, place uint32) (*api.
 }
 
 // Enlarge admits those who have been added to the end of the list, to the roll's open polls too.
-// If one of those could not count them all, at their weights, the [Reason] is InvalidJob.
+// If one of those could not count them all, at their weights, the [Reason] is InvalidJob. So it is if, since a
+// weighted one opened, some have gained weight and others have lost weight that they have voted with, or still could.
 func (r *StandingRoll) Enlarge(ctx context.Context, members Members) error {
-	return r.change(ctx, members.Voters, func(roll *organising.VoterRoll) (*api.ChangeRoll, error) {
+	return r.change(ctx, edit{list: members.Voters, plan: func(roll *organising.VoterRoll, open openPolls) (*api.ChangeRoll, error) {
 		if len(members.Voters) < int(roll.Size) {
 			return nil, nil
 		}
@@ -167,26 +173,22 @@ func (r *StandingRoll) Enlarge(ctx context.Context, members Members) error {
 		if err := checkVoters(r.present(roll, roll.Revision, members.Voters), groupedAs(roll, new(api.JobSpec)), members.VotesMayShow); err != nil {
 			return nil, err
 		}
-		if err := r.checkRoom(ctx, roll, members.Voters); err != nil || len(members.Voters) == int(roll.Size) {
+		if err := r.admit(ctx, roll, open, members.Voters); err != nil || len(members.Voters) == int(roll.Size) {
 			return nil, err
 		}
 		return &api.ChangeRoll{Size: uint32(len(members.Voters))}, nil
-	})
+	}})
 }
 
-// checkRoom refuses a list that one of the roll's open polls would not count in full.
-func (r *StandingRoll) checkRoom(ctx context.Context, roll *organising.VoterRoll, list []Voter) error {
-	list = r.book.admitted.Load().atLeast(list)
-	hadWeights := r.hadWeights(roll, list)
-	open, err := r.openPolls(ctx)
-	if err != nil {
-		return err
-	}
+// admit refuses a list that one of the roll's open polls would not count in full, or in which weight could vote twice. Otherwise links go by it.
+func (r *StandingRoll) admit(ctx context.Context, roll *organising.VoterRoll, open openPolls, list []Voter) error {
+	heaviest := r.book.admitted.Load().atLeast(list)
+	hadWeights := r.hadWeights(roll, heaviest)
 	var fits *admitted
 	for _, job := range open {
 		spec := job.Spec()
-		fits = fits.with(list, spec)
-		electors := admittedBy(roll, spec, r.present(roll, spec.RollRevision, list))
+		fits = fits.with(heaviest, spec).with(list, spec)
+		electors := admittedBy(roll, spec, r.present(roll, spec.RollRevision, heaviest))
 		if spec.Unweighted && hasWeights(electors) && !hadWeights && !r.book.weighing.leftOutOf[job.Id] {
 			return api.Refuse(api.Reason_REASON_INVALID_JOB, "poll %d is open, and would count each member as 1 whatever their weight; wait for its close", job.Id)
 		}
@@ -194,64 +196,43 @@ func (r *StandingRoll) checkRoom(ctx context.Context, roll *organising.VoterRoll
 			return api.Refuse(api.Reason_REASON_INVALID_JOB, "poll %d is open, and has no room for so many more voters or so much more weight; wait for its close", job.Id)
 		}
 	}
+	if err := r.admitWeights(ctx, roll, open, list); err != nil {
+		return err
+	}
 	r.book.admitted.Store(fits)
-	r.book.weighing.isWeightless.Store(!hasWeights(list))
+	r.book.weighing.isWeightless.Store(!hasWeights(heaviest))
+	r.noteSeats(roll, list, open.contests())
 	return nil
 }
 
-// openPolls returns those of the roll that may still take ballots.
-func (r *StandingRoll) openPolls(ctx context.Context) (open []*api.Job, err error) {
-	for job, err := range r.network.client().Jobs(ctx, &api.ListJobsRequest{Requester: keyfile.Public(r.payer), OpenOnly: true}) {
-		if err != nil {
-			return nil, err
-		}
-		if job.Spec().GetRoll() == r.book.known().Id && job.GetStage() <= api.Stage_STAGE_VOTING {
-			open = append(open, job)
-		}
-	}
-	return open, nil
-}
-
 // Replace withdraws a lost link, and [StandingRoll.Link] then gives a new one. A ballot that was counted stays counted.
-// Before a link with a new weight, give [StandingRoll.Enlarge] the new list. For one in a new group, use [StandingRoll.Move].
+// For a new weight, call this, then give [StandingRoll.Enlarge] the new list, and then make the link. For a new group, use [StandingRoll.Move].
 func (r *StandingRoll) Replace(ctx context.Context, place uint32) error {
-	return r.change(ctx, nil, func(roll *organising.VoterRoll) (*api.ChangeRoll, error) {
+	return r.change(ctx, edit{plan: func(roll *organising.VoterRoll, _ openPolls) (*api.ChangeRoll, error) {
 		member, err := r.memberAt(roll, place)
 		if err != nil {
 			return nil, err
 		}
 		member.Generation = renewed(member.Generation)
-		return &api.ChangeRoll{Generations: []*api.Generation{member}}, r.forgetClosed(ctx)
-	})
+		return &api.ChangeRoll{Generations: []*api.Generation{member}}, nil
+	}})
 }
 
-// Revoke withdraws a member's link for good.
+// Revoke withdraws a member's link for good. If they have voted in an open poll in which others have
+// gained weight, theirs could vote twice: the [Reason] is then AlreadyVoted, and nothing changes.
 func (r *StandingRoll) Revoke(ctx context.Context, place uint32) error {
-	return r.change(ctx, nil, func(roll *organising.VoterRoll) (*api.ChangeRoll, error) {
+	err := r.change(ctx, edit{plan: func(roll *organising.VoterRoll, open openPolls) (*api.ChangeRoll, error) {
 		if roll.Generations[r.PublicNumber(place)] == organising.Withdrawn {
 			return nil, nil
 		}
 		member, err := r.memberAt(roll, place)
-		return &api.ChangeRoll{Generations: []*api.Generation{{Serial: member.GetSerial(), Generation: organising.Withdrawn}}}, err
-	})
-}
-
-// change is given the list as it will be, unless that brings no contest more voters.
-func (r *StandingRoll) change(ctx context.Context, list []Voter, plan func(*organising.VoterRoll) (*api.ChangeRoll, error)) error {
-	return r.following(ctx, func(roll *organising.VoterRoll) error {
-		var planned *api.ChangeRoll
-		before, err := r.network.organiser.ChangeRoll(ctx, r.payer, r.registrar, roll, func(roll *organising.VoterRoll) (_ *api.ChangeRoll, err error) {
-			r.book.advance(nil, roll)
-			if planned, err = plan(roll); err != nil {
-				planned = nil
-			}
-			return planned, err
-		})
-		if r.book.note(planned, err); err != nil {
-			return err
-		}
-		return r.recount(ctx, before, before.After(planned), list)
-	})
+		withdrawn := &api.Generation{Serial: member.GetSerial(), Generation: organising.Withdrawn}
+		return &api.ChangeRoll{Generations: []*api.Generation{withdrawn}, UnlessVotedIn: r.guardOfLeaver(roll, open)}, err
+	}})
+	if api.ReasonOf(err) == api.Reason_REASON_ALREADY_VOTED {
+		return fmt.Errorf("%w, in which others may have gained weight, so theirs could vote twice: revoke them after its close, and until then Replace ends their link", err)
+	}
+	return err
 }
 
 // following calls write with the roll as it is, and again whenever another writer has come first.
@@ -307,6 +288,7 @@ func (r *StandingRoll) Create(ctx context.Context, poll Poll) (number uint64, er
 		if _, isUnsettled := errors.AsType[*UnsettledError](err); err == nil || isUnsettled {
 			r.book.admitted.Store(r.book.admitted.Load().with(poll.Voters, spec))
 			r.book.weighing.notePoll(poll.Voters)
+			r.book.stakes.noteLaunch(roll.Revision, spec, poll.Voters)
 		}
 		return err
 	})

@@ -35,6 +35,8 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A liar and a replica that is down keep a restarted gateway from learning the time](liar-hides-the-time.md)
 - [A lone replica that outlives every gateway and member blames nobody](lone-replica-outlives-everybody.md)
 - [The ledger's own delay can excuse members who really were absent](dead-committee-is-excused.md)
+- [A member could vote in two constituencies through a library](one-gateway-let-a-voter-move.md)
+- [A contest's size never falls](contest-size-never-falls.md)
 
 ## Mended since, now a stated limit, or only in earlier versions
 
@@ -712,6 +714,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [An election's invitation said that voting closes in 2200](invitation-closes-in-2200.md)
 - [Lists and turnout counted members who had left](turnout-counts-members-who-left.md)
 - [Shares that changed hands voted twice](shares-voted-twice.md)
+- [A roll's change was left half made](roll-change-half-made.md)
 
 ## Reviews of the fixes
 

@@ -78,7 +78,7 @@ export interface Organiser {
   /** Returns a standing roll that this module or the Go client made with this key, as it is now. */
   roll(id: number, options?: Retrying): Promise<StandingRoll>;
 
-  /** Finishes the request of any Unsettled error, at any time. It returns the number of the poll or roll. */
+  /** Finishes the request of any Unsettled error, at any time, with the contests' sizes that a change of a roll leaves to be set. It returns the number of the poll or roll. */
   settle(request: string, options?: Retrying): Promise<number>;
 }
 
@@ -107,11 +107,11 @@ export interface StandingRoll {
   issue(place: number, terms?: Terms, givers?: Giver[]): { pass: string; link: string; secondLink?: string };
   /** The voter number that receipts and the log show for a place. */
   numberOf(place: number): number;
-  /** Admits those who have been added to the end of the list, to its open polls too. It throws a RangeError if one of those could not count them all, at their weights. */
+  /** Admits those who have been added to the end of the list, to its open polls too. It throws a RangeError if one of those could not count them all, at their weights. So it does if, since a weighted one opened, some have gained weight and others have lost weight that they have voted with, or still could. */
   enlarge(members: Members, options?: Retrying): Promise<void>;
-  /** Withdraws a lost link. `issue` then gives a new one. A ballot that was counted stays counted. Before you issue a new weight, give `enlarge` the new list. */
+  /** Withdraws a lost link. `issue` then gives a new one. A ballot that was counted stays counted. For a new weight, call this, then give `enlarge` the new list, and then issue the link. */
   replace(place: number, options?: Retrying): Promise<void>;
-  /** Withdraws a member's link for good. */
+  /** Withdraws a member's link for good. If they have voted in an open poll in which others have gained weight, the reason is AlreadyVoted, and nothing changes. */
   revoke(place: number, options?: Retrying): Promise<void>;
 
   /**
@@ -235,7 +235,7 @@ export interface Election {
   release(options?: Retrying): Promise<void>;
 }
 
-/** It is not known yet whether a call took effect. To call again could pay twice: give its request to settle, or a poll's to submitPoll. */
+/** It is not known yet whether a call took effect, or all of it. To call again could pay twice: give its request to settle, or a poll's to submitPoll. */
 export interface Unsettled extends Refusal {
   readonly reason: "Unavailable";
   readonly request: string;

@@ -19,7 +19,7 @@ import { findElection, LaunchedElection } from "./organising/election.js";
 import { issuerOf } from "./organising/issuer.js";
 import { compareMembers, placeOf, placesOf } from "./organising/members.js";
 import { endOf, openPollsOf, pollsOf, statusOf, watch } from "./organising/progress.js";
-import { RollBook } from "./organising/rollbook.js";
+import { RollBook, unfinished } from "./organising/rollbook.js";
 import { createInLine, quoteInLine } from "./organising/line.js";
 import { blankLock, lockKeyOf } from "./organising/lock.js";
 import { lockNetworkOf, ownReleaseFrom, release } from "./organising/release.js";
@@ -247,8 +247,14 @@ class Organiser {
     const signed = JSON.parse(request);
     const { request: spec, changeRoll } = openWrite(signed);
     if (spec) return (await this.submitPoll(request, options)).id;
-    const outcome = this.#writer.settle(signed, options);
-    return this.#books.get(`${changeRoll?.roll} ${changeRoll?.registrar}`)?.settling(changeRoll, outcome) ?? outcome;
+    const name = `${changeRoll?.roll} ${changeRoll?.registrar}`;
+    if (!this.#books.has(name)) {
+      const { sequel, ...write } = signed;
+      const id = await this.#writer.settle(write, options);
+      if (!sequel) return id;
+      await this.roll(id, options).catch((cause) => Promise.reject(unfinished(signed, cause)));
+    }
+    return this.#books.get(name).settle(signed, options);
   }
 
   async createRoll({ voters, votesMayShow, ...grouping }, options) {

@@ -13,7 +13,9 @@ import { decode } from "../module/log/wire.js";
 import { defaultCommittees, defaultDecryptWindowMs } from "../module/organising/committee.js";
 import { detailsFor } from "../module/organising/details.js";
 import { minBallotsOf, spareOf, standingSpareOf, withSpare } from "../module/organising/room.js";
+import { owedCount } from "../module/organising/sizes.js";
 import { linksOf } from "../module/organising/voters.js";
+import { weigh } from "../module/organising/weights.js";
 import { outcomeOf } from "../module/outcome.js";
 import { makeBallot } from "../module/prover/vote.js";
 import { connect } from "../module/quorumglass.js";
@@ -41,6 +43,8 @@ const methods = {
     return detailsFor({ language: "en", translations, logo: fromBase64(picture), questions: [{ options }] }, { ...spec, questions }).attachment;
   },
   pause: voteInAPause,
+  weigh,
+  owed: ({ Wanted, Last, Present }) => owedCount(Wanted, Last, Present) ?? null,
   motion: (sides) => requestedQuestion({ kind: "motion", ...sides }).options,
   links: ({ sites, pass, ...voter }) => Object.values(linksOf(sites, voter, pass)),
   notice: ({ ballot, pass }) => Object.values(noticeOf(fromBase64(ballot), pass)).map((stub) => toBase64(stub)),

@@ -13,6 +13,14 @@ import { weighingOf } from "../module/weighing.js";
 const secret = new Uint8Array(32).fill(7);
 const listOf = (size, weight) => Array.from({ length: size }, (_, place) => ({ weight: place < 5 ? weight : 1 }));
 
+/** A roll whose ledger takes every change and makes none, and whose polls have no ballots. */
+function rollOf(known, openPolls) {
+  const book = Object.defineProperty(new RollBook(undefined, 1, secret), "known", { value: { revision: 0, raisedAt: known.generations, ...known } });
+  Object.assign(book, { change: async (plan) => (await plan(book.known), book.known), following: (write) => write(book.known) });
+  const writer = { readTwo: async () => [] };
+  return new StandingRoll({ registrar: secret, networkId: toHex(secret), sites: () => ["https://a.example"], book, writer, openPolls, sign: async () => "" });
+}
+
 test("the weights that a plan lists are issued, whatever its maxWeight", () => {
   const issue = (maxWeight, voters) => {
     const plan = { questions: [], rollSize: 100, maxVoters: 110, maxWeight, voters };
@@ -28,7 +36,7 @@ test("the weights that a plan lists are issued, whatever its maxWeight", () => {
 test("no new weight is admitted that an open poll would not count in full", async () => {
   const replaced = new Map();
   const known = { id: 1, size: 15, firstSize: 15, generations: replaced, raisedAt: replaced, breakdowns: [] };
-  const rollWith = (spec) => new StandingRoll({ registrar: secret, book: { known, leftOutOf: new Set(), change: async (plan) => (await plan(known), known) }, openPolls: async () => [{ id: 2, spec }] });
+  const rollWith = (spec) => rollOf(known, async () => [{ id: 2, closesMs: Infinity, spec }]);
   for (let place = 0; place < 5; place++) replaced.set(rollWith().numberOf(place), 1);
   const enlarge = (spec) => rollWith({ maxVoters: 35, ...spec }).enlarge({ voters: listOf(15, 200), votesMayShow: true });
   await assert.rejects(enlarge({ maxWeight: 35, unweighted: true }), /as 1/);
@@ -51,9 +59,8 @@ test("null is no description", () => {
 test("no link is heavier than an open poll was told of", async () => {
   const known = { id: 1, size: 15, firstSize: 15, generations: new Map(), breakdowns: [] };
   const closesMs = Date.now() + 3_600_000;
-  const open = [{ id: 2, spec: { maxVoters: 35, maxWeight: 700, closesMs } }];
-  const book = { known, leftOutOf: new Set(), change: async (plan) => (await plan(known), known), following: (write) => write(known), isInDoubt: () => false };
-  const roll = new StandingRoll({ registrar: secret, networkId: toHex(secret), sites: () => ["https://a.example"], book, openPolls: async () => open, sign: async () => "" });
+  const open = [{ id: 2, closesMs, spec: { maxVoters: 35, maxWeight: 700, closesMs } }];
+  const roll = rollOf(known, async () => open);
   const voters = listOf(15, 100);
   await roll.signPoll({ voters, closesMs });
   await roll.replace(9);

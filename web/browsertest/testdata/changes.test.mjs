@@ -1,11 +1,30 @@
 // Changes to a standing roll while its polls are open, for TestTheModuleChangesARoll. Each case has a roll of its own.
 
 import assert from "node:assert/strict";
+import { AsyncLocalStorage } from "node:async_hooks";
 import { connectOrganiser } from "../../module/organiser.js";
 import { connect } from "../../module/quorumglass.js";
 
 const questions = [{ options: ["Ada", "Bram"] }];
 const seats = ["North", "South"].map((title) => ({ title, for: { Group: title }, questions }));
+
+/** Runs work while each of its calls goes through meddle(url, pass). The cases beside it are left alone. */
+const meddling = new AsyncLocalStorage();
+const soundFetch = fetch;
+globalThis.fetch = (url, options) => (meddling.getStore() ?? ((_, pass) => pass()))(String(url), () => soundFetch(url, options));
+
+/** Returns the error of a call whose link breaks once it has carried a call of some method. */
+function breakingAfter(method, call) {
+  const patience = new AbortController();
+  let isDown = false;
+  return meddling.run(async (url, pass) => {
+    if (isDown) patience.abort();
+    patience.signal.throwIfAborted();
+    const response = await pass();
+    isDown ||= url.endsWith(method);
+    return response;
+  }, () => call({ signal: patience.signal }).then(() => assert.fail("it needed no more calls"), (error) => error));
+}
 
 /** Launches an election on a roll that has the first half of its list in the North, and the rest in the South. */
 async function elect(connecting, weights, plan) {
@@ -49,6 +68,47 @@ const cases = {
     const { roll, voters, members } = await elect(connecting, [1, 1, 1, 1]);
     voters[0].weight = 5;
     await assert.rejects(roll.enlarge(members), /as 1/);
+  },
+
+  async "weight that has voted does not vote again"(connecting) {
+    const { roll, voters, polls: [north], vote } = await elect(connecting, [60, 10, 10, 10]);
+    const reweighed = (...weights) => ({ voters: voters.map((voter, place) => ({ ...voter, weight: weights[place] ?? voter.weight })), votesMayShow: true });
+    await assert.rejects(roll.enlarge(reweighed(1, 69)), /their link may still have/);
+    await vote(north, 0);
+    await roll.replace(0);
+    const restarted = await (await connectOrganiser(connecting)).roll(roll.id);
+    for (const program of [roll, restarted]) await assert.rejects(program.enlarge(reweighed(1, 69)), /they have voted with/);
+    await roll.replace(2);
+    await roll.enlarge(reweighed(60, 19, 1)); // from one who has not voted
+    assert.throws(() => roll.issue(2, voters[2]), /enlarge/);
+    for (const program of [roll, restarted]) await assert.rejects(program.revoke(0), { reason: "AlreadyVoted" });
+    await roll.revoke(3);
+  },
+
+  async "one gateway cannot have a voter moved"(connecting) {
+    const { roll, voters, members, polls: [north], vote } = await elect(connecting, [1, 1, 1, 1]);
+    await vote(north, 0);
+    const hiding = (url, pass) => (url.startsWith(connecting.gateways[0]) && url.endsWith("/ListJobs") ? Response.json({}) : pass());
+    await assert.rejects(meddling.run(hiding, () => roll.move(0, "South", members)), { reason: "AlreadyVoted" });
+    await assert.rejects(roll.move(0, "South", { voters: voters.with(0, { group: "South" }) }), { reason: "AlreadyVoted" });
+    await roll.enlarge({ voters: [...voters, { group: "North" }] });
+    assert.throws(() => roll.issue(4, { group: "South" }), /use move/);
+  },
+
+  async "a change is finished wherever its link breaks"(connecting) {
+    const { organiser, roll, voters, members, polls: [, south] } = await elect(connecting, [1, 1, 1, 1]);
+    const wantVoters = async (want) => assert.equal((await organiser.status(south)).voters, want);
+    await organiser.settle((await breakingAfter("Submit", (options) => roll.move(0, "South", members, options))).request);
+    roll.issue(0, (voters[0] = { group: "South" }));
+    await wantVoters(3);
+    voters.push({ group: "South" });
+    const { request } = await breakingAfter("GetLeaves", (options) => roll.enlarge(members, options));
+    await (await connectOrganiser(connecting)).settle(request);
+    await wantVoters(4);
+    voters.push({ group: "South" });
+    await breakingAfter("Submit", (options) => roll.enlarge(members, options));
+    await roll.withdrawProxy(1); // which changes nothing
+    await wantVoters(5);
   },
 };
 

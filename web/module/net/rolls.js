@@ -20,6 +20,7 @@ import { checked, Refusal } from "../refusal.js";
  * @property {number} [proxiesEndMs]
  * @property {Map<number, number>} generations those that were raised, by voter number
  * @property {Map<number, number>} raisedAt the revision at which each last was
+ * @property {number} [grewAt] the last revision that added voter numbers
  */
 
 /** A generation's low 16 bits say what kind it is. */
@@ -80,6 +81,7 @@ const copyOf = (roll) => ({ ...roll, generations: new Map(roll.generations), rai
 /** @type {(roll: Roll, change: Change) => Roll} */
 function applyChange(roll, { size = 0, listDigest, generations = [], proxiesEndMs }) {
   if (proxiesEndMs) roll.proxiesEndMs = Number(proxiesEndMs);
+  if (size > roll.size) roll.grewAt = roll.revision + 1;
   Object.assign(roll, { revision: roll.revision + 1, size: Math.max(roll.size, size), listDigest });
   for (const { serial = 0, generation } of generations) {
     roll.generations.set(serial, generation);

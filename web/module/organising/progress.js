@@ -113,13 +113,50 @@ export async function listingFrom(call, requester, roll, isWanted) {
   }
 }
 
-/** @typedef {{id: number, counted?: {size: number, rollRevision?: string}, spec: {electorate?: {limits: object[], size: number}, maxVoters: number, maxWeight: string, unweighted?: boolean, rollRevision?: string, closesMs: string, latestCloseMs?: string}}} OpenPoll */
+/**
+ * @typedef {object} OpenPoll
+ * @property {number} id
+ * @property {string} stage
+ * @property {number} closesMs
+ * @property {{size: number, rollRevision?: string}} [counted]
+ * @property {{electorate?: {limits: object[], size: number}, maxVoters: number, maxWeight: string, unweighted?: boolean, rollRevision?: string, closesMs: string, latestCloseMs?: string}} spec
+ */
 
-/** A roll's polls that may still take ballots, on one gateway's word. @type {(writer: Writer, requester: string, roll: number, options?: Retrying) => Promise<OpenPoll[]>} */
+/**
+ * A roll's polls that have yet to be sealed. It asks two gateways, since one could leave a poll out. Nothing proves
+ * a list, so a poll is there once for each account of it.
+ * @type {(writer: Writer, requester: string, roll: number, options?: Retrying) => Promise<OpenPoll[]>}
+ */
 export async function openPollsOf(writer, requester, roll, options) {
-  const open = [];
-  for await (const { id, sealed, final, requested, roll: now } of listing(writer, { requester, openOnly: true }, (job) => job, options)) {
-    if (Number(requested?.spec?.roll) === roll && !sealed && !final) open.push({ id: Number(id), spec: requested.spec, counted: now?.electorate });
+  const lists = await writer.readTwo(async (call) => {
+    /** @type {OpenPoll[]} */
+    const open = [];
+    for (let before = 0; ; ) {
+      const { jobs = [], next = 0 } = await call("ListJobs", { requester, openOnly: true, before });
+      if (!(Number(next) < (before || Infinity))) throw new Refusal("FalseAnswer", "its list does not move on");
+      for (const job of jobs.filter((/** @type {any} */ { requested, sealed, final }) => Number(requested?.spec?.roll) === roll && !sealed && !final)) {
+        open.push({ id: Number(job.id), stage: nameOf(job.stage), closesMs: closesMsOf(job), spec: job.requested.spec, counted: job.roll?.electorate });
+      }
+      before = Number(next);
+      if (before === 0) return open;
+    }
+  }, options);
+  return [...new Map(lists.flat().map((poll) => [JSON.stringify(poll), poll])).values()];
+}
+
+/**
+ * Comes before a change that ends links, and returns once those of a roll's polls that have closed are sealed.
+ * Until then a ballot that came in time may be on its way, and the ledger would refuse it as Revoked.
+ * @type {(writer: Writer, unsealed: OpenPoll[], options?: Retrying) => Promise<void>}
+ */
+export async function awaitSeals(writer, unsealed, options) {
+  const awaitsSeal = (/** @type {{stage: string, closesMs: number}} */ { stage, closesMs }) => stage === "Voting" && closesMs <= Date.now();
+  for (const { id } of unsealed.filter(awaitsSeal)) {
+    try {
+      for await (const status of watch(writer, id, options)) if (!awaitsSeal(status)) break;
+    } catch (error) {
+      if (error instanceof Refusal && error.reason === "NotFound") continue;
+      throw new Refusal("TooEarly", `poll ${id} has closed, and is still counting ballots that came in time, so no link was ended; try again in a minute`);
+    }
   }
-  return open;
 }

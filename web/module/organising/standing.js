@@ -4,8 +4,9 @@ import { fromHex } from "../bytes.js";
 import { formats } from "../crypto/ballot.js";
 import { issuePass } from "../crypto/pass.js";
 import { shuffledNumbers } from "../crypto/registrar.js";
-import { isProxy, nextGeneration } from "../net/rolls.js";
+import { isProxy, nextGeneration, rollAfter } from "../net/rolls.js";
 import { withProxy } from "../proxies.js";
+import { meetsLimits } from "../records.js";
 import { Refusal } from "../refusal.js";
 import { Admitted } from "./admitted.js";
 import { defaultLatestClose } from "./closing.js";
@@ -14,15 +15,20 @@ import { each, findElection, guardOfMove, openingOf } from "./election.js";
 import { createInLine } from "./line.js";
 import { placesOf } from "./members.js";
 import { endedOf, signPaper } from "./paper.js";
+import { awaitSeals } from "./progress.js";
 import { withdrawn } from "./rollbook.js";
 import { fits, minBallotsOf, standingSpareOf } from "./room.js";
 import { checkOnceEach, countsIn, isMember, missedEveryClose, notAMember, rollsAtClose } from "./sender.js";
+import { lastCount } from "./sizes.js";
 import { checkCrowds, hasWeights, linksOf, sizeOf } from "./voters.js";
+import { weightsCast } from "./weights.js";
 
 /** @import { Retrying } from "../quorumglass.js" */
 /** @import { ElectionPlan, ElectionQuote, Giver, Launching, Members, Organiser, Paper, RollPlan, Terms } from "../organiser.js" */
-/** @import { Roll } from "../net/rolls.js" */
+/** @import { Change, Roll } from "../net/rolls.js" */
 /** @import { OpenPoll } from "./progress.js" */
+/** @import { Sizes } from "./sizes.js" */
+/** @typedef {{place: number, cell: number}} Seat is where a member is moved to. */
 /**
  * @typedef {object} Desk is what a roll needs of its organiser.
  * @property {import("./rollbook.js").RollBook} book
@@ -93,24 +99,47 @@ export class StandingRoll {
     if (Date.now() < untilMs && (cells[place] ?? terms.group) !== terms.group) {
       throw new RangeError(`an election that may be open has place ${place} in another group, and a link for each could vote in both: use move`);
     }
+    this.#desk.book.noteLink(serial, weight);
     return issuePass(formats[3], this.#desk.registrar, fromHex(this.#desk.networkId), terms);
   }
 
   /** @type {(members: Members, options?: Retrying) => Promise<void>} */
   async enlarge({ voters, votesMayShow }, options) {
-    const { book, openPolls } = this.#desk;
     placesOf(voters);
-    await this.#change(voters, async (roll) => {
+    await this.#change(async (roll, open) => {
       if (votesMayShow !== true) checkCrowds(this.#present(roll, voters));
       if (voters.length < roll.size) return false;
-      const list = book.admitted?.atLeast(voters) ?? voters;
-      const open = await openPolls(options);
-      for (const poll of open) this.#checkRoom(roll, list, poll);
-      const closes = open.filter(({ spec }) => !spec.unweighted).map(({ spec }) => Number(spec.latestCloseMs ?? spec.closesMs));
-      book.admitted = new Admitted().with(list, Math.max(0, ...closes));
-      book.isWeightless = !hasWeights(list);
+      await this.#admit(roll, open, voters, options);
       return voters.length > roll.size && { size: voters.length };
-    }, options);
+    }, options, voters);
+  }
+
+  /**
+   * Refuses a list that an open poll would not count in full, or in which weight could vote twice. Otherwise links go by it.
+   * @type {(roll: Roll, open: OpenPoll[], list: Terms[], options?: Retrying) => Promise<void>}
+   */
+  async #admit(roll, open, list, options) {
+    const { book, writer } = this.#desk;
+    const heaviest = book.admitted?.atLeast(list) ?? list;
+    for (const poll of open) this.#checkRoom(roll, heaviest, poll);
+    await book.stakes.admit(this.#view(roll), open, list, (id) => weightsCast(writer, id, options));
+    const untilMs = latestCloseOf(open.filter(({ spec }) => !spec.unweighted));
+    book.admitted = new Admitted().with(heaviest, untilMs).with(list, untilMs);
+    book.isWeightless = !hasWeights(heaviest);
+    if (contestsAmong(open).length > 0) this.#noteSeats(roll, list, latestCloseOf(contestsAmong(open)));
+  }
+
+  /** @type {(roll: Roll) => import("./stakes.js").View} */
+  #view(roll) {
+    return { roll, numberOf: (place) => this.numberOf(place), hasLeft: (serial) => roll.generations.get(serial) === withdrawn, own: this.#desk.book.ownLinks };
+  }
+
+  /** Takes a list's cells for the places that have none yet. Any beyond the roll's size are of an enlargement that was not made. @type {(roll: Roll, list: Terms[], untilMs: number) => void} */
+  #noteSeats(roll, list, untilMs) {
+    const { book } = this.#desk;
+    const last = Date.now() < Number(book.seating?.untilMs) ? book.seating : undefined;
+    const cells = list.map((voter, place) => (place < roll.size ? last?.cells[place] : undefined) ?? cellIn(roll.breakdowns, voter));
+    book.seating = { cells, untilMs: Math.max(untilMs, last?.untilMs ?? 0) };
   }
 
   /** Refuses a list that an open poll would not count in full. @type {(roll: Roll, list: Terms[], poll: OpenPoll) => void} */
@@ -128,22 +157,19 @@ export class StandingRoll {
   /** @type {(place: number, options?: Retrying) => Promise<void>} */
   async replace(place, options) {
     const serial = this.numberOf(place);
-    await this.#change(undefined, async (roll) => {
-      await this.#forgetClosed(options);
-      return { generations: [{ serial, generation: nextGeneration(generationOf(roll, serial)) }] };
-    }, options);
+    await this.#change((roll) => ({ generations: [{ serial, generation: nextGeneration(generationOf(roll, serial)) }] }), options);
   }
 
   /** @type {(place: number, untilMs: number, options?: Retrying) => Promise<void>} */
   async giveProxy(place, untilMs, options) {
     const [serial, proxiesEndMs] = [this.numberOf(place), await this.#checkedEnd(untilMs, options)];
-    await this.#change(undefined, (roll) => ({ generations: [{ serial, generation: nextGeneration(generationOf(roll, serial), true) }], proxiesEndMs }), options);
+    await this.#change((roll) => ({ generations: [{ serial, generation: nextGeneration(generationOf(roll, serial), true) }], proxiesEndMs }), options);
   }
 
   /** @type {(untilMs: number, options?: Retrying) => Promise<void>} */
   async moveProxiesEnd(untilMs, options) {
     const proxiesEndMs = await this.#checkedEnd(untilMs, options);
-    await this.#change(undefined, () => ({ proxiesEndMs }), options);
+    await this.#change(() => ({ proxiesEndMs }), options);
   }
 
   /** An edition before the fifth cannot even refuse such a write, so it would stay unsettled. @type {(untilMs: number, options?: Retrying) => Promise<number>} */
@@ -168,7 +194,7 @@ export class StandingRoll {
   /** @type {(isMeant: (serial: number) => boolean, options?: Retrying) => Promise<void>} */
   async #withdrawProxies(isMeant, options) {
     for (let areMore = true; areMore;) {
-      await this.#change(undefined, ({ generations }) => {
+      await this.#change(({ generations }) => {
         const held = [...generations].filter(([serial, generation]) => isProxy(generation) && isMeant(serial)).sort(([a], [b]) => a - b);
         areMore = held.length > mostRaised;
         return held.length > 0 && { generations: held.slice(0, mostRaised).map(([serial, last]) => ({ serial, generation: nextGeneration(last, false) })) };
@@ -181,10 +207,23 @@ export class StandingRoll {
     return { places, untilMs: places.length > 0 ? this.#roll.proxiesEndMs : undefined };
   }
 
-  /** Drops what was admitted once no poll is open. @type {(options?: Retrying) => Promise<void>} */
+  /** Drops what was admitted once there is none. @type {(options?: Retrying) => Promise<OpenPoll[]>} */
+  async #unsealedPolls(options) {
+    const unsealed = await this.#desk.openPolls(options);
+    if (unsealed.length === 0) this.#desk.book.admitted = undefined;
+    return unsealed;
+  }
+
+  /** @type {(options?: Retrying) => Promise<void>} */
   async #forgetClosed(options) {
-    const { book, openPolls } = this.#desk;
-    if (book.admitted?.holds && (await openPolls(options)).length === 0) book.admitted = undefined;
+    if (this.#desk.book.admitted?.holds) await this.#unsealedPolls(options);
+  }
+
+  /** @type {(roll: Roll, list: Terms[], plan: Record<string, any>) => void} */
+  #noteWeighted(roll, list, plan) {
+    const { book } = this.#desk;
+    book.admitted = (book.admitted ?? new Admitted()).with(list, latestCloseFor(plan));
+    book.stakes.noteLaunch({ rollRevision: roll.revision, closesMs: plan.closesMs }, list, latestCloseFor(plan));
   }
 
   /** A request may be submitted at any time once it is signed. @type {(roll: Roll, plan: RollPlan, options?: Retrying) => Promise<string>} */
@@ -194,48 +233,70 @@ export class StandingRoll {
     await this.#forgetClosed(options);
     const request = await sign(whole, options);
     book.isWeightless &&= !hasWeights(plan.voters);
-    if (!whole.unweighted) book.admitted = (book.admitted ?? new Admitted()).with(plan.voters, Number(plan.latestCloseMs ?? defaultLatestClose(plan)));
+    if (!whole.unweighted) this.#noteWeighted(roll, plan.voters, plan);
     return request;
   }
 
   /** @type {(place: number, options?: Retrying) => Promise<void>} */
   async revoke(place, options) {
     const serial = this.numberOf(place);
-    await this.#change(undefined, ({ generations }) => generations.get(serial) !== withdrawn && { generations: [{ serial, generation: withdrawn }] }, options);
+    await this.#change((roll, open) => roll.generations.get(serial) !== withdrawn && {
+      generations: [{ serial, generation: withdrawn }], unlessVotedIn: this.#desk.book.stakes.guardOfLeaver(this.#view(roll), open),
+    }, options).catch((error) => {
+      if (error.reason === "AlreadyVoted") error.message += ", in which others may have gained weight, so theirs could vote twice: revoke them after its close, and until then replace ends their link";
+      throw error;
+    });
   }
 
   /** @type {(place: number, group: Terms["group"], members: Members, options?: Retrying) => Promise<void>} */
   async move(place, group, { voters, votesMayShow }, options) {
-    const { book, writer, openPolls } = this.#desk;
     const [serial, list] = [this.numberOf(place), voters.map((voter, i) => (i === place ? { ...voter, group } : voter))];
     const [from, to] = [voters[place], list[place]].map((voter) => cellIn(this.#roll.breakdowns, voter));
-    await this.#change(list, async (roll) => {
+    await this.#change(async (roll, open) => {
       const present = this.#members(roll, list);
       if (votesMayShow !== true) checkCrowds(present);
-      const open = await openPolls(options);
-      for (const poll of open) this.#checkRoom(roll, list, poll);
-      return { generations: [{ serial, generation: nextGeneration(generationOf(roll, serial)) }], unlessVotedIn: await guardOfMove(writer, open, from, to, options) };
-    }, options, () => book.seating && (book.seating.cells[place] = to));
+      this.#noteSeats(roll, voters, latestCloseOf(contestsAmong(open))); // so that a move which is refused seats nobody anew
+      await this.#admit(roll, open, list, options);
+      // The caller's list may be wrong about where they are now. They must not have voted in any contest that the new cell is not in.
+      const others = contestsAmong(open).filter(({ spec }) => !meetsLimits(spec.electorate?.limits, roll.breakdowns, to)).map(({ id }) => id);
+      const unlessVotedIn = [...new Set([...(await guardOfMove(this.#desk.writer, open, from, to, options)), ...others])];
+      return { generations: [{ serial, generation: nextGeneration(generationOf(roll, serial)) }], unlessVotedIn };
+    }, options, list, { place, cell: to });
   }
 
   /**
-   * Makes a change, and then tells the ledger the open contests' sizes, so that their turnout is right and they can still close early.
-   * With no whole list, it only confirms those that were right before.
-   * @type {(list: Terms[] | undefined, plan: Parameters<import("./rollbook.js").RollBook["change"]>[0], options?: Retrying, onMade?: () => unknown) => Promise<void>}
+   * Plans a change together with the open contests' sizes, so that their turnout is right and they can still close early.
+   * The list is the whole one as it will be, unless the change brings no contest more voters.
+   * @type {(plan: (roll: Roll, open: OpenPoll[]) => Change | false | Promise<Change | false>, options?: Retrying, list?: Terms[], seat?: Seat) => Promise<void>}
    */
-  async #change(list, plan, options, onMade) {
-    const { book, writer, registrar, openPolls } = this.#desk;
-    const roll = await book.change(plan, options);
-    onMade?.();
-    const contests = roll.breakdowns.length > 0 ? (await openPolls(options)).filter(({ spec }) => spec.electorate) : [];
-    await each(contests, async ({ id, spec, counted = { size: Number(spec.electorate?.size), rollRevision: spec.rollRevision } }) => {
-      const listed = list?.length === roll.size && admittedBy(this.#present(roll, list, Number(spec.rollRevision ?? 0)), roll.breakdowns, spec.electorate?.limits).length;
-      const behind = roll.revision - Number(counted.rollRevision ?? 0);
-      if (behind <= 0 || (listed === false && behind > 1) || (await openingOf(writer, id, options)).stage !== "Voting") return;
-      const setElectorate = { job: id, registrar: roll.registrar, rollRevision: roll.revision, size: Math.max(counted.size, listed || 0) };
-      // These say that it is set already, or a later change sets it, or the contest has closed.
-      await writer.make({ setElectorate }, options, registrar).catch((error) => ["Stale", "TooLate"].includes(error.reason) || Promise.reject(error));
-    });
+  async #change(plan, options, list, seat) {
+    const { book, writer } = this.#desk;
+    await book.change(async (roll) => {
+      const unsealed = await this.#unsealedPolls(options);
+      const open = unsealed.filter(({ closesMs }) => Date.now() < closesMs);
+      const change = await plan(roll, open);
+      const sizes = this.#sizesAfter(roll, change ? rollAfter(roll, change) : roll, contestsAmong(open), list, seat);
+      if (!change) return book.pay(sizes, options).then(() => false);
+      if (change.generations) await awaitSeals(writer, unsealed, options);
+      return { ...change, sequel: { sizes, seat } };
+    }, options);
+  }
+
+  /** With no whole list, it only confirms the sizes that were right before. @type {(before: Roll, after: Roll, contests: OpenPoll[], list?: Terms[], seat?: Seat) => Sizes} */
+  #sizesAfter(before, after, contests, list, seat) {
+    const { owed, seating } = this.#desk.book;
+    const lists = contests.length > 0 && list?.length === after.size ? [list.map((voter) => cellIn(after.breakdowns, voter))] : [];
+    // The caller's list may lack a move that was made beside this one.
+    if (lists.length > 0 && seating?.cells.length === after.size) lists.push(seating.cells.map((cell, place) => (place === seat?.place ? seat.cell : cell)));
+    /** @type {Sizes} */
+    const sizes = { revision: after.revision, voters: {} };
+    for (const { id, spec, counted } of contests) {
+      const last = lastCount(spec, counted);
+      const countIn = (/** @type {number[]} */ cells) => this.#present(before, cells, Number(spec.rollRevision ?? 0)).filter((cell) => meetsLimits(spec.electorate?.limits, after.breakdowns, cell)).length;
+      const isKnown = lists.length > 0 || last.rollRevision === before.revision || (id in owed.voters && owed.revision === before.revision);
+      if (isKnown && last.rollRevision !== after.revision) sizes.voters[id] = Math.max(owed.voters[id] ?? 0, ...lists.map(countIn));
+    }
+    return sizes;
   }
 
   /** @type {(plan: ElectionPlan, options?: Retrying) => Promise<ElectionQuote>} */
@@ -343,11 +404,9 @@ export class StandingRoll {
   /** @type {(roll: Roll, list: Terms[], plans: Record<string, any>[]) => void} */
   #noteLaunch(roll, list, plans) {
     const { book } = this.#desk;
-    const untilMs = Math.max(...plans.map((plan) => Number(plan.latestCloseMs ?? defaultLatestClose(/** @type {any} */ (plan)))));
     book.isWeightless &&= !hasWeights(list);
-    const last = Date.now() < Number(book.seating?.untilMs) ? book.seating : undefined;
-    book.seating = { cells: list.map((voter, place) => last?.cells[place] ?? cellIn(roll.breakdowns, voter)), untilMs: Math.max(untilMs, last?.untilMs ?? 0) };
-    if (plans.some((plan) => !planFor(roll, plan).unweighted)) book.admitted = (book.admitted ?? new Admitted()).with(list, untilMs);
+    this.#noteSeats(roll, list, Math.max(...plans.map(latestCloseFor)));
+    for (const plan of plans.filter((plan) => !planFor(roll, plan).unweighted)) this.#noteWeighted(roll, list, plan);
   }
 
   /** @type {(plan: RollPlan, options?: Retrying) => ReturnType<Organiser["quote"]>} */
@@ -370,7 +429,7 @@ export class StandingRoll {
     }), options);
   }
 
-  /** Leaves out those who had been revoked by a revision. @type {(roll: Roll, voters: Terms[], revision?: number) => Terms[]} */
+  /** Leaves out those who had been revoked by a revision. @type {<T>(roll: Roll, voters: T[], revision?: number) => T[]} */
   #present({ generations, raisedAt, size }, voters, revision = Infinity) {
     const hadLeft = (/** @type {number} */ serial) => generations.get(serial) === withdrawn && Number(raisedAt.get(serial)) <= revision;
     return generations.size === 0 ? voters : voters.filter((_, place) => place >= size || !hadLeft(this.numberOf(place)));
@@ -387,6 +446,15 @@ export class StandingRoll {
     return planFor(roll, { ...plan, voters: this.#members(roll, plan.voters) });
   }
 }
+
+/** @param {OpenPoll[]} polls */
+const contestsAmong = (polls) => polls.filter(({ spec }) => spec.electorate);
+
+/** @param {OpenPoll[]} polls */
+const latestCloseOf = (polls) => Math.max(0, ...polls.map(({ spec }) => Number(spec.latestCloseMs ?? spec.closesMs)));
+
+/** @param {any} plan */
+const latestCloseFor = (plan) => Number(plan.latestCloseMs ?? defaultLatestClose(plan));
 
 /** That is so of a transferable vote too, which can count no weights. @param {Record<string, any>} plan */
 const leavesWeightsOut = ({ unweighted, questions = [] }) => unweighted === true || questions.some((/** @type {{kind?: string}} */ { kind }) => kind === "stv");

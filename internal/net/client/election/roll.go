@@ -2,17 +2,13 @@ package election
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
-	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -71,36 +67,6 @@ func (all UnderWay) Guard(from, to uint32, now time.Time) (polls []uint64, _ err
 		}
 	}
 	return polls, nil
-}
-
-// Sizes says how many voters some contests have at a revision of their roll, with those who have left it since their launch.
-type Sizes struct {
-	Revision uint64 `json:"revision"`
-	// Voters is by poll.
-	Voters map[uint64]uint32 `json:"voters"`
-}
-
-// Set tells the ledger, so that each contest's turnout is of the right number, and it can still close early. It is free, and safe to repeat.
-func (s Sizes) Set(ctx context.Context, c *organising.Client, payer, registrar ed25519.PrivateKey) error {
-	var all errgroup.Group
-	all.SetLimit(AtOnce)
-	for id, size := range s.Voters {
-		all.Go(func() error {
-			job, err := c.Job(ctx, id)
-			if err == nil {
-				job, err = awaitKey(ctx, c.Client, job) // before which the ledger takes no size
-			}
-			if err != nil || job.Stage > api.Stage_STAGE_VOTING {
-				return err
-			}
-			err = c.SetElectorate(ctx, payer, registrar, id, s.Revision, size)
-			if reason := api.ReasonOf(err); reason == api.Reason_REASON_STALE || reason == api.Reason_REASON_TOO_LATE {
-				return nil // it is set already, or a later change sets it, or the contest has closed
-			}
-			return err
-		})
-	}
-	return all.Wait()
 }
 
 // CountedTwice finds the moves that a registrar made without that guard. It is given each poll's counted voter numbers, in rising order.

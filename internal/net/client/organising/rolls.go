@@ -28,6 +28,8 @@ type VoterRoll struct {
 	RaisedAt map[uint32]uint64
 	// Previous has the raise before that, for those that have had several.
 	Previous map[uint32]Raise
+	// GrewAt is the last revision that added voter numbers, or 0.
+	GrewAt uint64
 }
 
 // A Raise is the generation that a revision gave to a voter number.
@@ -79,7 +81,7 @@ func (c *Client) readRoll(ctx context.Context, known *VoterRoll, upTo uint64) (*
 }
 
 func (c *Client) rollFrom(ctx context.Context, g *client.Gateway, known *VoterRoll, upTo uint64) (*VoterRoll, error) {
-	roll := &VoterRoll{proto.CloneOf(known.VoterRoll), map[uint32]uint32{}, maps.Clone(known.RaisedAt), maps.Clone(known.Previous)}
+	roll := &VoterRoll{proto.CloneOf(known.VoterRoll), map[uint32]uint32{}, maps.Clone(known.RaisedAt), maps.Clone(known.Previous), known.GrewAt}
 	maps.Copy(roll.Generations, known.Generations)
 	for {
 		request := &api.GetRollRequest{Id: roll.Id, AfterRevision: roll.Revision}
@@ -110,6 +112,9 @@ func (c *Client) rollFrom(ctx context.Context, g *client.Gateway, known *VoterRo
 
 func (r *VoterRoll) apply(change *api.RollChanged) {
 	raised := uint32(len(change.Generations))
+	if change.Size > r.Size {
+		r.GrewAt = change.Revision
+	}
 	r.Revision, r.Size, r.ListDigest = change.Revision, change.Size, change.ListDigest
 	r.ProxiesEndMs = cmp.Or(change.ProxiesEndMs, r.ProxiesEndMs)
 	r.Raised += min(raised, ^r.Raised)
@@ -134,7 +139,7 @@ func (r *VoterRoll) After(change *api.ChangeRoll) *VoterRoll {
 	if change == nil {
 		return r
 	}
-	next := &VoterRoll{proto.CloneOf(r.VoterRoll), maps.Clone(r.Generations), maps.Clone(r.RaisedAt), maps.Clone(r.Previous)}
+	next := &VoterRoll{proto.CloneOf(r.VoterRoll), maps.Clone(r.Generations), maps.Clone(r.RaisedAt), maps.Clone(r.Previous), r.GrewAt}
 	next.apply(&api.RollChanged{Revision: r.Revision + 1, Size: max(r.Size, change.Size), ListDigest: change.ListDigest, Generations: change.Generations, ProxiesEndMs: change.ProxiesEndMs})
 	return next
 }

@@ -1,0 +1,182 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+)
+
+func (u *union) want(reason string, err error) {
+	u.t.Helper()
+	if client.Reason(err) != reason || (reason == "" && err != nil) {
+		u.t.Errorf("want the reason %q, and got %v", reason, err)
+	}
+}
+
+// restart goes on with a program that knows only the key and the list.
+func (u *union) restart() {
+	u.program = client.Over(u.Client)
+	u.roll = must(u.program.StandingRoll(u.Context(), u.Treasury, u.id))
+}
+
+// reweigh gives the first members these weights.
+func (u *union) reweigh(weights ...uint64) error {
+	list := u.members
+	list.Voters = slices.Clone(list.Voters)
+	for place, weight := range weights {
+		list.Voters[place].Weight = weight
+	}
+	err := u.roll.Enlarge(u.Context(), list)
+	if err == nil {
+		u.members = list
+	}
+	return err
+}
+
+func (u *union) wantVoters(poll uint64, want uint32) {
+	u.t.Helper()
+	if got := must(u.program.Status(u.Context(), poll)).Voters; got != want {
+		u.t.Errorf("poll %d has %d voters, and not %d", poll, got, want)
+	}
+}
+
+func TestWeightThatHasVotedDoesNotVoteAgain(t *testing.T) {
+	for name, play := range map[string]func(*union){
+		"at once": func(u *union) {
+			u.vote(u.north, 0)
+			u.want("", u.roll.Replace(u.Context(), 0))
+			u.want("InvalidJob", u.reweigh(1, 69))
+			u.want("InvalidJob", u.reweigh(1, 10, 69)) // in another constituency
+			u.restart()
+			u.want("InvalidJob", u.reweigh(1, 69))
+		},
+		"added first": func(u *union) {
+			u.want("", u.reweigh(60, 69))
+			u.want("InvalidJob", u.reweigh(1, 69)) // the first link is still good
+			u.vote(u.north, 0)
+			u.want("AlreadyVoted", u.roll.Revoke(u.Context(), 0))
+			u.want("", u.roll.Replace(u.Context(), 1))
+			u.restart()
+			u.want("AlreadyVoted", u.roll.Revoke(u.Context(), 0))
+			u.want("", u.roll.Revoke(u.Context(), 3))
+		},
+		"taken away first": func(u *union) {
+			u.vote(u.north, 0)
+			u.want("", u.roll.Revoke(u.Context(), 0))
+			u.want("InvalidJob", u.join("North", 60))
+			u.restart()
+			u.want("InvalidJob", u.join("North", 60))
+		},
+		"sold before the vote": func(u *union) {
+			u.want("", errors.Join(u.roll.Replace(u.Context(), 0), u.roll.Replace(u.Context(), 1), u.reweigh(1, 69)))
+			if _, _, err := u.roll.Link(0, client.Voter{Weight: 60, Group: "North"}); err == nil {
+				u.t.Error("the seller gets a link with the weight that they sold")
+			}
+			u.vote(u.north, 0)
+			u.vote(u.north, 1)
+			u.want("", u.join("North", 5))
+			if cast := u.weightCast(u.north); cast != 70 {
+				u.t.Errorf("%d were counted", cast)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inUnion(t, []uint64{60, 10, 10, 10}, func(_ *testing.T, u *union) {
+				u.elect(seat("North"), seat("South"))
+				play(u)
+			})
+		})
+	}
+}
+
+func TestAMoveIsFinishedWhereverItsLinkBreaks(t *testing.T) {
+	for _, last := range []string{"Submit", "GetLeaves"} {
+		for _, restarts := range []bool{false, true} {
+			inUnion(t, make([]uint64, 4), func(t *testing.T, u *union) {
+				u.elect(seat("North"), seat("South"))
+				err := u.failingAfter(last, func(ctx context.Context) error { return u.roll.Move(ctx, 0, "South", u.members) })
+				unsettled, ok := errors.AsType[*client.UnsettledError](err)
+				if !ok {
+					t.Fatalf("after %s, a move that was made gives %v", last, err)
+				}
+				if restarts {
+					u.program = client.Over(u.Client)
+				}
+				must(u.program.Settle(u.Context(), unsettled.Write))
+				u.roll = must(u.program.StandingRoll(u.Context(), u.Treasury, u.id))
+				u.wantVoters(u.south, 3)
+				u.members.Voters[0].Group = "South"
+				u.vote(u.south, 0)
+			})
+		}
+	}
+}
+
+func TestALaterChangeLosesNoSizeThatIsOwed(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		inUnion(t, make([]uint64, 4), func(t *testing.T, u *union) {
+			u.elect(seat("North"), seat("South"))
+			u.members.Voters = append(u.members.Voters, client.Voter{Group: "South"})
+			unsettled, _ := errors.AsType[*client.UnsettledError](u.failingAfter("Submit", func(ctx context.Context) error { return u.roll.Enlarge(ctx, u.members) }))
+			if restarts {
+				u.restart()
+			}
+			must(0, u.roll.Replace(u.Context(), 0))
+			if restarts {
+				time.Sleep(time.Until(unsettled.Expires) + time.Second)
+				must(u.program.Settle(u.Context(), unsettled.Write))
+			}
+			u.wantVoters(u.south, 3)
+		})
+	}
+}
+
+func TestNoLinkIsGivenInAnotherGroupThanWasListed(t *testing.T) {
+	inUnion(t, make([]uint64, 4), func(t *testing.T, u *union) {
+		u.elect(seat("North"), seat("South"))
+		wantNoLink := func(place uint32) {
+			t.Helper()
+			if _, _, err := u.roll.Link(place, client.Voter{Group: "South"}); err == nil {
+				t.Errorf("place %d has a link for each constituency", place)
+			}
+		}
+		must(0, u.join("North", 1))
+		wantNoLink(4)
+		u.vote(u.north, 0)
+		u.restart()
+		u.want("AlreadyVoted", u.roll.Move(u.Context(), 0, "South", u.members))
+		wantNoLink(0)
+		u.restart()
+		u.members.Voters[0].Group = "South" // the list as it is to be, and not as it was
+		u.want("AlreadyVoted", u.roll.Move(u.Context(), 0, "South", u.members))
+	})
+}
+
+func TestBugAProgramThatHasShownNoListGivesALinkInAnotherGroup(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	inUnion(t, make([]uint64, 4), func(t *testing.T, u *union) {
+		u.elect(seat("North"), seat("South"))
+		u.restart()
+		if _, _, err := u.roll.Link(0, client.Voter{Group: "South"}); err == nil {
+			t.Error("the member has a link for each constituency")
+		}
+	})
+}
+
+func TestBugAContestStillCountsThoseWhoWereMovedOut(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	inUnion(t, make([]uint64, 4), func(t *testing.T, u *union) {
+		u.elect(seat("North"), seat("South"))
+		must(0, u.roll.Move(u.Context(), 0, "South", u.members))
+		u.wantVoters(u.north, 1)
+	})
+}

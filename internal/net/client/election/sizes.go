@@ -1,0 +1,64 @@
+package election
+
+import (
+	"context"
+	"crypto/ed25519"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+)
+
+// A change of a roll is one write, and each open contest's size is another. So the sizes are worked out first, and are kept
+// with the change until the ledger has them. web/module/organising/sizes.js does the same.
+
+// Sizes says how many voters some contests have at a revision of their roll, with those who have left it since their launch.
+type Sizes struct {
+	Revision uint64 `json:"revision"`
+	// Voters is by poll.
+	Voters map[uint64]uint32 `json:"voters"`
+}
+
+// Owed returns what to tell a contest, given the last that it was told and its roll's present revision. It returns nil for nothing.
+func Owed(wanted, last *api.ElectorateSet, present uint64) *api.ElectorateSet {
+	switch present = max(present, wanted.RollRevision); {
+	case last.RollRevision >= present:
+		return nil
+	case present > wanted.RollRevision && wanted.Size <= last.Size: // it is for the later change to say that the size still holds
+		return nil
+	}
+	return &api.ElectorateSet{RollRevision: present, Size: max(wanted.Size, last.Size)}
+}
+
+// Set tells the ledger, so that each contest's turnout is of the right number, and it can still close early. It is free, and safe to repeat.
+func (s Sizes) Set(ctx context.Context, c *organising.Client, payer, registrar ed25519.PrivateKey) error {
+	var all errgroup.Group
+	all.SetLimit(AtOnce)
+	for id, size := range s.Voters {
+		all.Go(func() error {
+			err := setSize(ctx, c, payer, registrar, id, &api.ElectorateSet{RollRevision: s.Revision, Size: size})
+			switch api.ReasonOf(err) {
+			case api.Reason_REASON_STALE, api.Reason_REASON_TOO_LATE, api.Reason_REASON_NOT_FOUND:
+				return nil // it is set already, or a later change sets it, or the contest is not open
+			}
+			return err
+		})
+	}
+	return all.Wait()
+}
+
+func setSize(ctx context.Context, c *organising.Client, payer, registrar ed25519.PrivateKey, id uint64, wanted *api.ElectorateSet) error {
+	job, err := c.Job(ctx, id)
+	if err == nil {
+		job, err = awaitKey(ctx, c.Client, job) // before which the ledger takes no size
+	}
+	if err != nil || job.Stage > api.Stage_STAGE_VOTING {
+		return err
+	}
+	owed := Owed(wanted, job.ElectorateNow(), job.GetRoll().GetRevision())
+	if owed == nil {
+		return nil
+	}
+	return c.SetElectorate(ctx, payer, registrar, id, owed.RollRevision, owed.Size)
+}

@@ -1,0 +1,40 @@
+// A change of a roll is one write, and each open contest's size is another. So the sizes are worked out first, and are kept
+// with the change until the ledger has them. This follows internal/net/client/election/sizes.go, and web/moduletest holds it to that.
+
+import { toHex } from "../bytes.js";
+import { getPublicKey } from "../crypto/signature.js";
+import { each, openingOf } from "./election.js";
+
+/** @import { Retrying } from "../quorumglass.js" */
+/** @import { Writer } from "./writer.js" */
+/** @typedef {{revision: number, voters: Record<number, number>}} Sizes has, by poll, how many voters some contests have at a revision of their roll. */
+/** @typedef {{rollRevision: number, size: number}} Count */
+
+/** What a contest was last told. @type {(spec: {rollRevision?: string, electorate?: {size: number}}, counted?: {size?: number, rollRevision?: string}) => Count} */
+export function lastCount(spec, counted = { size: spec.electorate?.size, rollRevision: spec.rollRevision }) {
+  return { rollRevision: Number(counted.rollRevision ?? 0), size: Number(counted.size ?? 0) };
+}
+
+/** Returns what to tell a contest, if anything, given the last that it was told and its roll's revision. @type {(wanted: Count, last: Count, revision: number) => Count | undefined} */
+export function owedCount(wanted, last, revision) {
+  const present = Math.max(revision, wanted.rollRevision);
+  // It is for a later change to say that a size still holds.
+  if (last.rollRevision >= present || (present > wanted.rollRevision && wanted.size <= last.size)) return undefined;
+  return { rollRevision: present, size: Math.max(wanted.size, last.size) };
+}
+
+/** It is free, and safe to repeat. @type {(writer: Writer, registrar: Uint8Array, sizes: Sizes, options?: Retrying) => Promise<unknown>} */
+export function setSizes(writer, registrar, { revision, voters }, options) {
+  /** @type {(id: number, size: number) => Promise<void>} */
+  const setSize = async (id, size) => {
+    if ((await openingOf(writer, id, options)).stage !== "Voting") return;
+    const accounts = await writer.readTwo(async (call) => {
+      const { job } = await call("GetJob", { id });
+      return owedCount({ rollRevision: revision, size }, lastCount(job.requested.spec, job.roll?.electorate), Number(job.roll?.revision ?? 0));
+    }, options);
+    const owed = accounts.find(Boolean);
+    if (owed) await writer.make({ setElectorate: { job: id, registrar: toHex(getPublicKey(registrar)), ...owed } }, options, registrar);
+  };
+  // These say that it is set already, or a later change sets it, or the contest is not open.
+  return each(Object.entries(voters), ([id, size]) => setSize(Number(id), size).catch((error) => ["Stale", "TooLate", "NotFound"].includes(error.reason) || Promise.reject(error)));
+}

@@ -1,0 +1,83 @@
+// Tells weights.js what a program knows of its members' weights. What it does not know, it takes for the worse. It follows client/stakes.go.
+
+import { isProxy } from "../net/rolls.js";
+import { weigh } from "./weights.js";
+
+/** @import { Terms } from "../organiser.js" */
+/** @import { Roll } from "../net/rolls.js" */
+/** @import { OpenPoll } from "./progress.js" */
+/** @typedef {{first: number[], most: number[], isLate: boolean, untilMs: number}} Listed has weights by place. If it is late, this program did not see the launch. */
+/**
+ * @typedef {object} View is a roll as this program sees it.
+ * @property {Roll} roll
+ * @property {(place: number) => number} numberOf
+ * @property {(serial: number) => boolean} hasLeft
+ * @property {Map<number, number>} own the weights of the present links that it has replaced, by voter number
+ */
+
+/** The contests of an election share one. @type {(spec: {rollRevision?: number | string, closesMs: number | string}) => string} */
+const launchOf = ({ rollRevision = 0, closesMs }) => `${rollRevision} ${closesMs}`;
+
+/** @type {(last: Listed | undefined, list: Terms[], untilMs: number) => Listed} */
+function withList(last, list, untilMs) {
+  const most = list.map(({ weight = 1 }, place) => Math.max(Number(weight), last?.most[place] ?? 0));
+  return { first: last?.first ?? most, most, isLate: last?.isLate ?? true, untilMs: Math.max(untilMs, last?.untilMs ?? 0) };
+}
+
+/** @param {Listed} [listed] */
+const hasRisen = (listed) => listed !== undefined && (listed.isLate || listed.most.some((weight, place) => weight !== listed.first[place]));
+
+/** Whether another program has given anybody a new link since a poll's launch, at a weight that this one has not seen. @type {(view: View, poll: OpenPoll) => boolean} */
+function isReplacedElsewhere({ roll, own, hasLeft }, { spec }) {
+  return [...roll.generations].some(([serial, generation]) => Number(roll.raisedAt.get(serial)) > Number(spec.rollRevision ?? 0) && !own.has(serial) && !hasLeft(serial) && !isProxy(generation));
+}
+
+/** What was listed while each weighted poll has been open. */
+export class Stakes {
+  /** @type {Map<string, Listed>} */
+  #listed = new Map();
+
+  /** @type {(spec: {rollRevision: number, closesMs: number}, list: Terms[], untilMs: number) => void} */
+  noteLaunch(spec, list, untilMs) {
+    for (const [launch, listed] of this.#listed) if (listed.untilMs < Date.now()) this.#listed.delete(launch);
+    const last = this.#listed.get(launchOf(spec));
+    this.#listed.set(launchOf(spec), { ...withList(last, list, untilMs), isLate: last?.isLate ?? false });
+  }
+
+  /** Returns the polls in which one who is revoked must not have voted. @type {(view: View, open: OpenPoll[]) => number[]} */
+  guardOfLeaver(view, open) {
+    const guarded = open.filter((poll) => {
+      const rose = hasRisen(this.#listed.get(launchOf(poll.spec))) || Number(view.roll.grewAt) > Number(poll.spec.rollRevision ?? 0) || isReplacedElsewhere(view, poll);
+      return !poll.spec.unweighted && weigh([{ rose, before: 0, after: 0, cast: 0 }, { rose: false, before: 1, after: 0, cast: 0 }]).guarded.length > 0;
+    });
+    return [...new Set(guarded.map(({ id }) => id))];
+  }
+
+  /**
+   * Refuses a list by which weight could vote twice, and otherwise notes it.
+   * @type {(view: View, open: OpenPoll[], list: Terms[], castIn: (id: number) => Promise<Map<number, number>>) => Promise<void>}
+   */
+  async admit(view, open, list, castIn) {
+    const next = new Map(this.#listed);
+    for (const poll of open.filter(({ spec }) => !spec.unweighted)) {
+      const { id, spec } = poll;
+      const listed = withList(this.#listed.get(launchOf(spec)), list, Number(spec.latestCloseMs ?? spec.closesMs));
+      next.set(launchOf(spec), listed);
+      const hasMissed = listed.isLate || isReplacedElsewhere(view, poll);
+      const serials = list.map((_, place) => (place < view.roll.size ? view.numberOf(place) : place));
+      const weights = list.map(({ weight = 1 }, place) => (view.hasLeft(serials[place]) ? 0 : Number(weight)));
+      const hadLeft = (/** @type {number} */ serial) => view.hasLeft(serial) && Number(view.roll.raisedAt.get(serial)) <= Number(spec.rollRevision ?? 0);
+      const hasFallen = weights.some((weight, place) => weight < listed.most[place] && !hadLeft(serials[place]));
+      if (!hasMissed && !(hasRisen(listed) && hasFallen)) continue;
+      const cast = await castIn(id);
+      const [place] = weigh(weights.map((after, i) => {
+        const link = view.hasLeft(serials[i]) ? 0 : (view.own.get(serials[i]) ?? listed.most[i]);
+        return { rose: hasMissed || listed.most[i] > (listed.first[i] ?? 0), before: after, after, cast: Math.max(cast.get(serials[i]) ?? 0, link > after ? link : 0) };
+      })).twice;
+      if (place === undefined) continue;
+      const which = Number(cast.get(serials[place])) > weights[place] ? "they have voted with; wait for its close" : "their link may still have; replace that first, and issue the new one afterwards";
+      throw new RangeError(`poll ${id} is open, and weight could vote twice in it: others may have gained some, and the member at place ${place} has lost weight that ${which}`);
+    }
+    this.#listed = next;
+  }
+}
