@@ -180,3 +180,37 @@ func TestBugAContestStillCountsThoseWhoWereMovedOut(t *testing.T) {
 		u.wantVoters(u.north, 1)
 	})
 }
+
+func TestNoCloseIsPutOffBeyondTheProxiesEnd(t *testing.T) {
+	inUnion(t, make([]uint64, 4), func(t *testing.T, u *union) {
+		u.elect(seat("North"), seat("South"))
+		ends := time.Now().Add(70 * time.Minute)
+		must(0, u.roll.GiveProxy(u.Context(), 0, ends))
+		u.want("InvalidJob", u.program.Extend(u.Context(), u.Treasury, u.north, ends.Add(time.Second)))
+		u.want("InvalidJob", u.program.ExtendElection(u.Context(), u.Treasury, u.north, ends.Add(time.Second)))
+		u.want("", u.program.ExtendElection(u.Context(), u.Treasury, u.north, ends))
+		must(0, u.roll.EndProxies(u.Context()))
+		u.want("", u.program.ExtendElection(u.Context(), u.Treasury, u.north, ends.Add(time.Second)))
+	})
+}
+
+func TestNoLinkIsEndedBetweenACloseAndItsSeal(t *testing.T) {
+	inClub(t, func(t *testing.T, c *club) {
+		must(0, c.roll.GiveProxy(c.Context(), 0, time.Now().Add(time.Hour)))
+		poll := c.move(time.Minute)
+		holder, _, err := c.roll.HolderLink(1, client.Voter{}, client.Giver{Place: 0})
+		proxy := must(client.Proxies(must(holder, err)))[0].Link
+		time.Sleep(time.Until(time.UnixMilli(poll.ClosesMs())) - 5*time.Second)
+		c.losesBallots.Store(true) // its stub comes in time, and the ballot after the close
+		voted := make(chan error)
+		go func() {
+			_, err := c.program.Vote(c.Context(), proxy, []int{0})
+			voted <- err
+		}()
+		time.Sleep(6 * time.Second)
+		time.AfterFunc(3*time.Second, func() { c.losesBallots.Store(false) })
+		if err := errors.Join(c.roll.EndProxies(c.Context()), <-voted); err != nil {
+			t.Error(err)
+		}
+	})
+}

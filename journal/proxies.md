@@ -34,7 +34,7 @@ None of the others was built. The rule costs a row one mask and two comparisons.
 
 - **The seal.** Judging by the row's time alone would lose a timely ballot to an outage, in a motion that closes as the meeting ends. So the end does not apply in a poll that closes by it. In a poll that closes later, a ballot that is sent before the end and logged after it is refused, as after a withdrawal, and its giver can still vote. A gateway's ticket could date it, but then one gateway's word would decide whose vote it is.
 - **No revival.** The log proves a refusal for good. So an end that has come cannot move until every proxy is withdrawn.
-- **A motion.** A console used to let an open motion finish before it ended the proxies. Now a motion closes by the end, and none opens in the last two minutes. Nor can it be extended beyond the end. A chair who brings the end forward does cut holders off.
+- **A motion.** A console used to let an open motion finish before it ended the proxies. Now a motion closes by the end, and none opens in the last two minutes. Nor can it be extended beyond the end. Nor can the chair move the end to before an open motion's close.
 - **The giver** has no link from the end until the organiser gives them one. A link that was issued beforehand would have a higher generation, and so would vote during the meeting too.
 - **Polls of edition 4** on such a roll refuse an ended proxy's first ballot. They let any replaced pass change its vote, and so this one too.
 - **Tools of 3.1** were tried on such a poll. Both audits fault it, for a change that its author did not sign, so neither passes a poll whose rule it lacks, [but for a quick audit](trial-of-paper-and-proxies.md#the-rule-for-a-proxys-end). `vote` cast a proxy before the end, and was refused after it.

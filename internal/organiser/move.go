@@ -3,6 +3,7 @@ package organiser
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -18,15 +19,21 @@ import (
 func (d *Desk) Extend(ctx context.Context, id string, closes time.Time) error {
 	if d.isElection(id) {
 		return d.steerElection(ctx, id, func(e *election.Election, ctx context.Context, c *organising.Client, key ed25519.PrivateKey) error {
-			return e.Extend(ctx, c, key, closes)
+			return namingTheRules(e.Extend(ctx, c, key, closes))
 		})
 	}
-	if err := d.checkWithinMeeting(id, closes); err != nil {
-		return err
-	}
 	return d.moveClose(ctx, id, func(ctx context.Context, c *client.Client, key ed25519.PrivateKey, number uint64) (*api.Job, error) {
-		return organising.New(c).Extend(ctx, key, number, closes)
+		job, err := organising.New(c).Extend(ctx, key, number, closes)
+		return job, namingTheRules(err)
 	})
+}
+
+// namingTheRules says where a console moves the proxies' end.
+func namingTheRules(err error) error {
+	if _, ok := errors.AsType[organising.ProxiesEndError](err); ok {
+		return Problem("The proxies would end before voting does. First choose a later end for the meeting, under Proxies, Rules.")
+	}
+	return err
 }
 
 // CloseNow closes a poll as soon as the network allows.

@@ -33,7 +33,9 @@ func (d *Desk) beginChange(ctx context.Context, id string, request rollchange.Re
 	}
 	var seen sighting
 	if p.Standing != nil {
-		seen.unsealed, err = d.readForAmendment(ctx, id, request)
+		if seen.unsealed, err = d.readForAmendment(ctx, id, request); err == nil {
+			request, err = d.withMeetingEnd(id, request)
+		}
 	} else {
 		seen.counted, err = d.witnessedRoll(ctx, id)
 	}
@@ -57,6 +59,9 @@ func (d *Desk) beginChange(ctx context.Context, id string, request rollchange.Re
 	if err != nil {
 		return err
 	}
+	if err := d.awaitSeals(ctx, plan, open); err != nil {
+		return err
+	}
 	// In this order, the plan cannot have counted another copy's replacement of this very link.
 	if err := d.checkNotRevoked(ctx, p, plan.Issuing); err != nil {
 		return err
@@ -75,6 +80,24 @@ func (d *Desk) electionsAmong(ctx context.Context, unsealed []*api.Job) (electio
 		return nil, err
 	}
 	return election.FindUnderWay(ctx, c, unsealed)
+}
+
+// awaitSeals does nothing for a plan that ends no link.
+func (d *Desk) awaitSeals(ctx context.Context, plan rollchange.Plan, unsealed []rollchange.OpenPoll) error {
+	var closed []uint64
+	for _, p := range unsealed {
+		if p.HasClosed && p.Number != 0 {
+			closed = append(closed, p.Number)
+		}
+	}
+	if closed == nil || plan.Amendment.Left+plan.Amendment.Renewed == 0 {
+		return nil
+	}
+	c, err := d.connect()
+	if err != nil {
+		return err
+	}
+	return election.AwaitSeals(ctx, c, closed)
 }
 
 // weightsCast is by poll.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/organiser/staff"
@@ -56,7 +57,7 @@ func (d *Desk) Proxies(id string) (all Proxies, err error) {
 	return all, err
 }
 
-// meetingLasts is from the first proxy, unless the organiser says otherwise.
+// meetingLasts is from the first proxy, unless the organiser says otherwise, or a motion closes later.
 const meetingLasts = 24 * time.Hour
 
 const errMeetingOver = Problem("The meeting's end has passed. Choose a later one.")
@@ -71,18 +72,58 @@ func (d *Desk) Dated(id string, g rollchange.Delegation) (*rollchange.Delegation
 		return nil, err
 	}
 	if g.EndsMs == 0 && held.EndsMs == 0 {
-		g.EndsMs = time.Now().Add(meetingLasts).UnixMilli()
+		motion, err := d.lastMotion(id)
+		g.EndsMs = max(time.Now().Add(meetingLasts).UnixMilli(), motion.ClosesMs())
+		return &g, err
 	}
 	return &g, nil
 }
 
+// withMeetingEnd comes once any earlier change is finished and the roll is read, since the end that a request gets depends on the proxies that are held.
+func (d *Desk) withMeetingEnd(id string, request rollchange.Request) (_ rollchange.Request, err error) {
+	if request.Delegate != nil {
+		request.Delegate, err = d.Dated(id, *request.Delegate)
+	} else if request.MoveMeetingEnd != 0 {
+		err = d.checkMeetingEnd(id, request.MoveMeetingEnd)
+	}
+	return request, err
+}
+
+// lastMotion returns the record of the meeting's open motion that closes last, or nil.
+func (d *Desk) lastMotion(id string) (last *api.Job, _ error) {
+	p, err := d.db.Polls.Get(id)
+	if err != nil {
+		return nil, err
+	}
+	open, err := pollsUnderWay(d.db.Tables, p)
+	for _, poll := range open {
+		if poll.InMeeting && poll.Job.ClosesMs() > last.ClosesMs() {
+			last = poll.Job
+		}
+	}
+	return last, err
+}
+
+// outlastingMotions refuses a plan whose new end for the proxies would cut their holders off in mid-motion.
+func (d *Desk) outlastingMotions(id string) Destination {
+	return func(planned rollchange.Plan, _ uint64) error {
+		held, err := d.Proxies(id)
+		motion, motionErr := d.lastMotion(id)
+		for _, step := range planned.Amendment.Steps {
+			if c := step.Change; c != nil && c.ProxiesEndMs != 0 && c.ProxiesEndMs != held.EndsMs && c.ProxiesEndMs < motion.ClosesMs() {
+				return problemf("The proxies would end before poll %d closes, which is one of the meeting's motions. Choose a later end, or close that motion first.", motion.Id)
+			}
+		}
+		return cmp.Or(err, motionErr)
+	}
+}
+
 // Delegate gives or withdraws a proxy.
 func (d *Desk) Delegate(ctx context.Context, id string, g rollchange.Delegation) error {
-	dated, err := d.Dated(id, g)
-	if err != nil {
+	if _, err := d.Proxies(id); err != nil {
 		return err
 	}
-	return d.Amend(ctx, id, rollchange.Request{Delegate: dated})
+	return d.amend(ctx, id, rollchange.Request{Delegate: &g}, d.outlastingMotions(id))
 }
 
 // EndProxies gives each giver a link of their own again. It does nothing if no proxy is held.
@@ -93,8 +134,8 @@ func (d *Desk) EndProxies(ctx context.Context, id string) error {
 	return d.Delegate(ctx, id, rollchange.Delegation{})
 }
 
-// CheckMeetingEnd refuses a new end for the proxies that are held, if the ledger would, or if it has passed.
-func (d *Desk) CheckMeetingEnd(id string, endsMs int64) error {
+// checkMeetingEnd refuses a new end for the proxies that are held, if the ledger would, or if it has passed.
+func (d *Desk) checkMeetingEnd(id string, endsMs int64) error {
 	held, err := d.Proxies(id)
 	if err == nil && len(held.Held) == 0 {
 		return Problem("No proxy is held. State the meeting's end when you give the first.")
@@ -118,10 +159,7 @@ func (d *Desk) MoveMeetingEnd(ctx context.Context, id string, endsMs int64) erro
 	if held, err := d.Proxies(id); err != nil || endsMs == 0 || endsMs == held.EndsMs {
 		return err
 	}
-	if err := d.CheckMeetingEnd(id, endsMs); err != nil {
-		return err
-	}
-	return d.Amend(ctx, id, rollchange.Request{MoveMeetingEnd: endsMs})
+	return d.amend(ctx, id, rollchange.Request{MoveMeetingEnd: endsMs}, d.outlastingMotions(id))
 }
 
 // CapProxies sets how many one member may hold.
@@ -156,19 +194,6 @@ func withinMeeting(motion plan.Poll, e plan.Electorate) (plan.Poll, error) {
 		motion.Closes = ends.UTC().Format(time.RFC3339)
 	}
 	return motion, nil
-}
-
-// checkWithinMeeting is [withinMeeting] for a new close. The holders would otherwise lose their votes in mid-motion.
-func (d *Desk) checkWithinMeeting(id string, closes time.Time) error {
-	p, err := d.db.Polls.Get(id)
-	if err != nil || !p.InMeeting {
-		return err
-	}
-	held, err := d.Proxies(id)
-	if err == nil && !records.HaveProxiesEnded(held.EndsMs, time.Now().UnixMilli()) && records.HaveProxiesEnded(held.EndsMs, closes.UnixMilli()-1) {
-		return Problem("The proxies would end before this motion does. First choose a later end for the meeting, under Proxies, Rules.")
-	}
-	return err
 }
 
 func isMeetingOver(p *Poll) bool { return p.Standing.ProxiesEndMs <= time.Now().UnixMilli() }

@@ -37,6 +37,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [The ledger's own delay can excuse members who really were absent](dead-committee-is-excused.md)
 - [A member could vote in two constituencies through a library](one-gateway-let-a-voter-move.md)
 - [A contest's size never falls](contest-size-never-falls.md)
+- [Replacing a holder's link shows whose proxies they hold](log-shows-a-holder.md)
 
 ## Mended since, now a stated limit, or only in earlier versions
 
@@ -715,6 +716,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Lists and turnout counted members who had left](turnout-counts-members-who-left.md)
 - [Shares that changed hands voted twice](shares-voted-twice.md)
 - [A roll's change was left half made](roll-change-half-made.md)
+- [Holders of proxies were cut off with no warning](proxies-were-cut-off.md)
 
 ## Reviews of the fixes
 

@@ -17,4 +17,4 @@ The console calls a change done once the roll has it, and sets the sizes by itse
 
 **Cost.** Go's `Settle` has no key. After a restart it leaves the sizes to the next `StandingRoll` of that process. A program that is killed before it has saved the error must call `enlarge` again with its list.
 
-**Test.** `TestAMoveIsFinishedWhereverItsLinkBreaks`, `TestALaterChangeLosesNoSizeThatIsOwed`, `TestTheModuleChangesARoll`, `TestAContestIsOwedTheSameSizeAsInGo`
+**Test.** `TestAMoveIsFinishedWhereverItsLinkBreaks`, `TestALaterChangeLosesNoSizeThatIsOwed`, `TestAChangeIsToldAsMadeThoughItsContestsLackTheirSizes`, `TestTheModuleChangesARoll`, `TestAContestIsOwedTheSameSizeAsInGo`

@@ -10,6 +10,7 @@ import { isLegal, kinds } from "../module/crypto/question.js";
 import { isSignedBy } from "../module/crypto/signature.js";
 import { Evidence } from "../module/log/evidence.js";
 import { decode } from "../module/log/wire.js";
+import { cutsProxiesOff } from "../module/organising/closing.js";
 import { defaultCommittees, defaultDecryptWindowMs } from "../module/organising/committee.js";
 import { detailsFor } from "../module/organising/details.js";
 import { minBallotsOf, spareOf, standingSpareOf, withSpare } from "../module/organising/room.js";
@@ -44,6 +45,7 @@ const methods = {
   },
   pause: voteInAPause,
   weigh,
+  cuts: (times) => cutsProxiesOff(...times),
   owed: ({ Wanted, Last, Present }) => owedCount(Wanted, Last, Present) ?? null,
   motion: (sides) => requestedQuestion({ kind: "motion", ...sides }).options,
   links: ({ sites, pass, ...voter }) => Object.values(linksOf(sites, voter, pass)),

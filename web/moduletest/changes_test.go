@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client/election"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
 func TestAChangeIsWeighedAsInGo(t *testing.T) {
@@ -39,11 +40,25 @@ func TestAContestIsOwedTheSameSizeAsInGo(t *testing.T) {
 	for i := range uint64(81) {
 		cases = append(cases, contest{count{1 + i%3, uint32(4 + i/3%3)}, count{i / 9 % 3, 5}, 1 + i/27})
 	}
-	message := func(c count) *api.ElectorateSet { return &api.ElectorateSet{RollRevision: c.RollRevision, Size: c.Size} }
+	message := func(c count) *api.ElectorateSet {
+		return &api.ElectorateSet{RollRevision: c.RollRevision, Size: c.Size}
+	}
 	for i, got := range ask[count](t, "owed", cases) {
 		owed := election.Owed(message(cases[i].Wanted), message(cases[i].Last), cases[i].Present)
 		if want := (count{owed.GetRollRevision(), owed.GetSize()}); got.Error != "" || got.Value != want {
 			t.Errorf("%+v gives %+v in Go, and %+v in JavaScript", cases[i], want, got)
+		}
+	}
+}
+
+func TestProxiesAreCutOffAsInGo(t *testing.T) {
+	var cases [][3]int64
+	for i := range int64(27) {
+		cases = append(cases, [3]int64{i % 3, i / 3 % 3, i / 9})
+	}
+	for i, got := range ask[bool](t, "cuts", cases) {
+		if c := cases[i]; got.Error != "" || got.Value != organising.CutsProxiesOff(c[0], c[1], c[2]) {
+			t.Errorf("%v gives %+v in JavaScript", c, got)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package pollcmd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -59,6 +60,9 @@ func (e *extension) run(ctx context.Context, s *command.Session, c *client.Clien
 	job, err := c.Job(ctx, id)
 	if err == nil && job.ClosesMs() != closes.UnixMilli() {
 		job, err = payForMove(ctx, s, c, payment, job, func() ([]byte, error) { return organising.New(c).SignExtension(ctx, key, job, closes) })
+	}
+	if cut, ok := errors.AsType[organising.ProxiesEndError](err); ok {
+		return command.WithHint(err, `"quorumglass roll proxy %d --until TIME" moves their end`, cut.Roll)
 	}
 	if api.ReasonOf(err) == api.Reason_REASON_STALE {
 		return command.WithHint(err, `another move came first, so this one was not made; "quorumglass poll show %d" has the close`, id)

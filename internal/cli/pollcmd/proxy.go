@@ -57,7 +57,7 @@ and --end give the giver a new link. A vote that was cast stands. With no member
 	return pc.command(cmd, pc.describe)
 }
 
-func (pc *proxyChange) describe(members []string) (err error) {
+func (pc *proxyChange) describe(members []string) error {
 	if pc.withdraw != (len(members) == 1) || (pc.end && len(members) > 0) || slices.Contains(members, "") {
 		return command.Usagef("give a giver and a holder, or a giver and --withdraw, or --end alone")
 	}
@@ -71,22 +71,18 @@ func (pc *proxyChange) describe(members []string) (err error) {
 		}
 		pc.asked.EndsMs = ends.UnixMilli()
 	}
-	id := pc.register.ID
 	if pc.most.Given {
-		if err := pc.register.CapProxies(id, pc.most.Number); err != nil {
+		if err := pc.register.CapProxies(pc.register.ID, pc.most.Number); err != nil {
 			return err
 		}
 	}
 	if len(members) == 0 && !pc.end {
-		if pc.edit.MoveMeetingEnd = pc.asked.EndsMs; pc.until == "" {
-			return nil
-		}
-		return pc.register.explain(pc.register.CheckMeetingEnd(id, pc.asked.EndsMs))
+		pc.edit.MoveMeetingEnd = pc.asked.EndsMs
+		return nil
 	}
 	members = append(members, "", "")
-	pc.asked.Giver, pc.asked.Holder = members[0], members[1]
-	pc.edit.Delegate, err = pc.register.Dated(id, pc.asked)
-	return pc.register.explain(err)
+	pc.asked.Giver, pc.asked.Holder, pc.edit.Delegate = members[0], members[1], &pc.asked
+	return nil
 }
 
 type proxiesView struct {

@@ -70,6 +70,7 @@ func (d *draft) planStanding() (a *Amendment, err error) {
 	switch {
 	case isCurrent:
 	case after.Matches(d.Ledger.Digest):
+		a.Electorates = election.Sizes{Revision: d.Ledger.Revision, Voters: d.electorates(after.crowds)} // the other copy may have been cut short
 		return d.catchUp(a), nil
 	case !d.IsWhole:
 		return nil, Error{Obstacle: StaleRoll}

@@ -110,6 +110,17 @@ const cases = {
     await roll.withdrawProxy(1); // which changes nothing
     await wantVoters(5);
   },
+
+  async "no close is put off beyond the proxies' end"(connecting) {
+    const { organiser, roll, polls: [north] } = await elect(connecting, [1, 1, 1, 1]);
+    const [election, { closesMs }] = [await organiser.election(north), await organiser.status(north)];
+    await roll.giveProxy(0, closesMs + 1000);
+    await assert.rejects(organiser.extend(north, closesMs + 2000), /move their end/);
+    await assert.rejects(election.extend(closesMs + 2000), /move their end/);
+    await election.extend(closesMs + 1000);
+    await roll.endProxies();
+    await election.extend(closesMs + 2000);
+  },
 };
 
 export async function run(connecting) {

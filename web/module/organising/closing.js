@@ -1,5 +1,6 @@
 // Moves a poll's close, as internal/net/client/organising/schedule.go does.
 
+import { firstRollFrom, isProxy, laterRollFrom } from "../net/rolls.js";
 import { checkClock, writeLifetimeMs } from "../net/write.js";
 import { checked, Refusal } from "../refusal.js";
 import { statusOf } from "./progress.js";
@@ -49,8 +50,25 @@ export function extend(writer, id, closesMs, options) {
   return move(writer, id, async (status) => {
     if (!Number.isSafeInteger(closesMs)) throw new TypeError("a close is a whole number of milliseconds");
     if (closesMs < status.closesMs) throw new Refusal("InvalidJob", `that is before poll ${id}'s close, ${new Date(status.closesMs).toISOString()}`);
+    if (closesMs > status.closesMs && status.roll !== status.id) await checkProxiesLast(writer, status.roll, closesMs, options);
     return closesMs > status.closesMs && closesMs;
   }, options);
+}
+
+/** Whether proxies that have yet to end would do so before a close. @type {(endMs: number, closesMs: number, nowMs: number) => boolean} */
+export const cutsProxiesOff = (endMs, closesMs, nowMs) => nowMs < endMs && endMs < closesMs;
+
+/** Their holders would otherwise lose their votes in mid-poll. @type {(writer: Writer, id: number, closesMs: number, options?: Retrying) => Promise<void>} */
+async function checkProxiesLast(writer, id, closesMs, options) {
+  const { evidence } = writer.network;
+  const cuts = (/** @type {{proxiesEndMs?: number | string} | undefined} */ roll) => cutsProxiesOff(Number(roll?.proxiesEndMs), closesMs, Date.now());
+  // A roll's changes can be many, so they are read only if a gateway gives a reason to.
+  const said = await writer.readTwo((call) => call("GetRoll", { id, afterRevision: Number.MAX_SAFE_INTEGER }), options);
+  if (!said.some(({ roll }) => cuts(roll))) return;
+  const rolls = await writer.readTwo(async (call) => laterRollFrom(call, evidence, await firstRollFrom(call, evidence, id)), options);
+  const roll = rolls.reduce((a, b) => (b.revision > a.revision ? b : a));
+  if (!cuts(roll) || ![...roll.generations.values()].some((generation) => isProxy(generation))) return;
+  throw new Refusal("InvalidJob", `the proxies of roll ${id} end at ${new Date(Number(roll.proxiesEndMs)).toISOString()}, before that close, so nothing was changed; first move their end, or withdraw them`);
 }
 
 /** What to add to `performance.now()` for the ledger time at which a write would arrive. @param {Call} call */

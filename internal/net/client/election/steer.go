@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -14,6 +15,11 @@ import (
 
 // Extend gives every open contest this close. It is safe to repeat.
 func (e *Election) Extend(ctx context.Context, c *organising.Client, key ed25519.PrivateKey, closes time.Time) error {
+	if slices.ContainsFunc(e.openAt(time.Now()), func(contest Contest) bool { return contest.Job.ClosesMs() < closes.UnixMilli() }) {
+		if err := c.CheckProxiesLast(ctx, e.Roll, closes); err != nil { // or each contest would say so
+			return err
+		}
+	}
 	return e.steer(ctx, time.Now(), func(job *api.Job) error {
 		if job.ClosesMs() == closes.UnixMilli() {
 			return nil

@@ -78,6 +78,9 @@ func (c *Client) SignExtension(ctx context.Context, key ed25519.PrivateKey, job 
 	if err := CheckExtension(job, closes); err != nil {
 		return nil, err
 	}
+	if err := c.CheckProxiesLast(ctx, job.Spec().GetRoll(), closes); err != nil {
+		return nil, err
+	}
 	return c.signMove(ctx, key, job, closes)
 }
 
