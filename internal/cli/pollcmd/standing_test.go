@@ -59,11 +59,9 @@ func TestAStandingRollOutlivesACrashAtEachStep(t *testing.T) {
 	for _, pass := range []string{first["M3"], changed(1), changed(2), changed(3)} {
 		s.Run("vote --poll 2 " + pass + " For")
 	}
-	// One who leaves and comes back has the same number, and so one vote.
-	s.Run("roll remove 1 m3@example.org")
-	s.Write("back.csv", club(3, 4))
-	s.Run("roll add 1 back.csv --credentials again.csv")
-	s.Try("vote --poll 2 " + s.Pass("again.csv") + " Against")
+	s.Refused(command.ExitUsage, "could vote twice", "roll remove 1 m3@example.org") // since others have gained weight
+	s.Run("roll replace 1 m3@example.org --credentials renewed.csv")
+	s.Try("vote --poll 2 " + s.Pass("renewed.csv") + " Against")
 	s.Refused(command.ExitUsage, "roll replace 1", "poll issue 2 --replace m4@example.org")
 	s.Says("poll voters 2", "4 of ")
 	s.Run("poll close 2")
@@ -74,11 +72,16 @@ func TestAStandingRollOutlivesACrashAtEachStep(t *testing.T) {
 	s.Run("roll replace 1 m6@example.org")
 	s.Says(createMotion+"--weight-column none", "Poll 3 is open")
 	s.Run("vote --poll 3 " + first["M5"] + " For")
+	// One who leaves and comes back has the same number, and so one vote.
+	s.Run("roll remove 1 m5@example.org")
+	s.Write("back.csv", club(5, 6))
+	s.Run("roll add 1 back.csv --credentials again.csv")
+	s.Try("vote --poll 3 " + s.Pass("again.csv") + " Against")
 	s.Says("poll show 3", "weighing 1;", "standing roll 1")
 	s.Says("roll invite 1", "14 members", "14 sent")
 	s.Run("roll replace 1 m4@example.org")
 	s.Run("roll invite 1")
-	if sent := s.Box.Messages(); len(sent) != 15 || !strings.HasSuffix(sent[14].Link(), changed(8)) {
+	if sent := s.Box.Messages(); len(sent) != 15 || !strings.HasSuffix(sent[14].Link(), changed(9)) {
 		t.Errorf("%d messages were sent, or the last lacks the new link", len(sent))
 	}
 }
