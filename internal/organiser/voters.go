@@ -16,7 +16,7 @@ import (
 var Selections = map[string]func(Voter) bool{
 	"all":        func(Voter) bool { return true },
 	"voted":      func(v Voter) bool { return v.Voted || v.OnPaper },
-	"not-voted":  func(v Voter) bool { return (v.HasVoted() == "no" && !v.Gone) || (v.Voted && v.Unfinished) },
+	"not-voted":  func(v Voter) bool { return (v.HasVoted() == "no" && !v.Gone) || v.Unfinished },
 	"no-address": func(v Voter) bool { return v.Email == "" },
 	"new-link":   func(v Voter) bool { return v.AwaitsLink },
 	"failed":     func(v Voter) bool { return v.Message.State == "failed" },
@@ -49,7 +49,7 @@ func (d *Desk) Voters(id, selection, search string) ([]Voter, error) {
 	err = cmp.Or(err, unread)
 	for i, v := range voters {
 		_, voters[i].OnPaper = slices.BinarySearch(struck, v.Serial)
-		voters[i].Unread, voters[i].Unfinished = lacksSome && !v.Voted, v.Unfinished && !p.IsRoll && !p.HasClosed()
+		voters[i].Unread, voters[i].Unfinished = lacksSome && !v.Voted, v.Unfinished && !p.HasClosed()
 		voters[i].Revoked = !v.Left && p.LacksLink(v.Member) && !p.Issuing.IsReplacing(v.Serial)
 	}
 	search = records.Searchable(strings.TrimSpace(search))

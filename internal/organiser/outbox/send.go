@@ -162,7 +162,7 @@ func (s *Sender) handle(ctx context.Context, server post.Server, p *store.Poll, 
 		return s.mark(p, m, "dropped", "They have left the roll.", time.Now())
 	case err != nil:
 		return err
-	case !v.Unfinished && (m.Kind == store.KindReminder || !p.MayVoteAgain()):
+	case v.Voted && !v.Unfinished && (m.Kind == store.KindReminder || !p.MayVoteAgain()):
 		return s.mark(p, m, "dropped", "They had voted already.", time.Now())
 	case v.Serial != m.Serial:
 		return s.mark(p, m, "dropped", "The link was replaced.", time.Now())

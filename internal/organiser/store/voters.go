@@ -10,7 +10,7 @@ import (
 // A Voter belongs to a launched poll.
 type Voter struct {
 	Member
-	// Voted is true after any one contest. Unfinished says that they have one left to cast, or a proxy.
+	// Voted is true after any one contest. Unfinished says that they have voted, and yet have a contest or a proxy left to cast.
 	Voted      bool `json:"voted"`
 	Unfinished bool `json:"unfinished,omitempty"`
 	// Revoked says that the desk lacks their present link, and so cannot tell if they have voted. The store does not set it.
@@ -84,7 +84,7 @@ func (t Voters) where(poll, condition string, args ...any) ([]Voter, error) {
 	voters, err := list(t.s, func(v *Voter) []any {
 		m := &v.Message
 		return append(fieldsOf(&v.Member), &v.Voted, &v.Unfinished, &v.AwaitsLink, &m.Kind, &m.State, &m.Detail, &m.TimeMs)
-	}, `SELECT `+memberColumns+`, voted, `+is.unfinished+`, `+awaitsLink+`, ifnull(kind, ''), ifnull(state, ''), ifnull(detail, ''), ifnull(time_ms, 0)
+	}, `SELECT `+memberColumns+`, voted, voted AND `+is.unfinished+`, `+awaitsLink+`, ifnull(kind, ''), ifnull(state, ''), ifnull(detail, ''), ifnull(time_ms, 0)
 		FROM voters v LEFT JOIN messages m ON m.id = (`+latestMessage+`)
 		WHERE v.poll = ? `+condition+` ORDER BY v.id`, append([]any{poll}, args...)...)
 	if err != nil || len(voters) == 0 {

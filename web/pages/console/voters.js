@@ -34,7 +34,7 @@ export const whoCell = ({ name, email, member_no }) =>
   h("div.who", h("strong", quoted(name || email || member_no)), h("span", quoted([(name || email) && member_no, name && email].filter(Boolean).join(" · "))));
 
 function voteOf({ voted, unfinished, holds, on_paper, revoked, unread }) {
-  if (voted && unfinished) return h("span.pill.warn", holds ? "More to cast" : "Voted in part");
+  if (unfinished) return h("span.pill.warn", holds ? "More to cast" : "Voted in part");
   return voted || on_paper ? h("span.pill.good", voted ? "Voted" : "On paper") : h("span.pill.plain", revoked || unread ? "Not known" : "Not voted");
 }
 
