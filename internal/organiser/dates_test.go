@@ -5,7 +5,6 @@ import (
 	"html"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/quorumglass/quorumglass/internal/organiser/outbox"
 	"github.com/quorumglass/quorumglass/internal/organiser/store"
@@ -36,7 +35,6 @@ func TestARollsMessagesHaveTheDatesOfItsOpenElection(t *testing.T) {
 		}
 
 		o.must(o.Cancel(o.Context(), o.id))
-		time.Sleep(time.Minute)
 		o.readContests()
 		if text := invitation(); !strings.HasPrefix(text, "Your voting link") || strings.Contains(text, "Voting closes") || strings.Contains(text, "From ") {
 			t.Errorf("with no vote open, members are told: %s", text)

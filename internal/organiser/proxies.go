@@ -218,8 +218,13 @@ func (d *Desk) endLapsedProxies(ctx context.Context, p *Poll) error {
 	}
 	d.acting.Lock()
 	defer d.acting.Unlock()
-	p, err := d.db.Polls.Get(p.ID)
+	c, err := d.connect()
 	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 3*patience)
+	defer cancel()
+	if p, err = d.readStanding(ctx, c, p.ID); err != nil { // a store that was restored may have an earlier end than the ledger's
 		return err
 	}
 	if have, err := d.haveProxiesLapsed(p); !have {

@@ -152,11 +152,11 @@ func TestARestoreKeepsTheProxiesOfALaterMeeting(t *testing.T) {
 	twoComputers(t, func(desktop, laptop *office) {
 		ctx := desktop.Context()
 		give := func(o *office) {
-			o.must(o.Delegate(ctx, o.id, rollchange.Delegation{Giver: "Cy Lée", Holder: "bo@example.org", EndsMs: time.Now().Add(time.Minute).UnixMilli()}))
+			o.must(o.Delegate(ctx, o.id, rollchange.Delegation{Giver: "Cy Lée", Holder: "bo@example.org", EndsMs: time.Now().Add(20 * time.Second).UnixMilli()}))
 		}
 		give(desktop)
 		desktop.endMeetingLater()
-		time.Sleep(time.Minute)
+		time.Sleep(20 * time.Second)
 		desktop.restoreAt(laptop)
 		give(laptop)
 		laptop.restoreAt(desktop)
@@ -177,6 +177,20 @@ func TestARestoreErasesTheNamesOfARollThatItsBackupHadDeleted(t *testing.T) {
 		desktop.must(err)
 		if log := fmt.Sprint(slices.Collect(entries)); strings.Contains(log, "ann@") || strings.Contains(log, "Ann") {
 			t.Errorf("the log still has a name: %s", log)
+		}
+	})
+}
+
+func TestAnOldBackupEndsNoProxiesWhoseEndWasPutOff(t *testing.T) {
+	twoComputers(t, func(desktop, laptop *office) {
+		ctx := desktop.Context()
+		desktop.must(desktop.Delegate(ctx, desktop.id, rollchange.Delegation{Giver: "Cy Lée", Holder: "bo@example.org", EndsMs: time.Now().Add(20 * time.Second).UnixMilli()}))
+		desktop.restoreAt(laptop)
+		desktop.must(desktop.MoveMeetingEnd(ctx, desktop.id, time.Now().Add(time.Hour).UnixMilli()))
+		time.Sleep(20 * time.Second)
+		laptop.tend(ctx, laptop.poll())
+		if all, err := laptop.Proxies(laptop.id); err != nil || len(all.Held) != 1 {
+			t.Errorf("the proxies are %+v: %v", all, err)
 		}
 	})
 }

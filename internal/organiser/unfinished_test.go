@@ -115,7 +115,7 @@ func TestWhoeverHasAContestOrAProxyLeftHasNotFinished(t *testing.T) {
 		wantUnfinished(0, 1, 6, 7)
 
 		o.must(o.CloseNow(o.Context(), contests[1].ID))
-		time.Sleep(time.Minute)
+		time.Sleep(20 * time.Second)
 		wantUnfinished(1, 6, 7)
 		_, err = o.Voters(front, "not-voted", "")
 		o.refused(err, "not in the roll")
@@ -141,7 +141,7 @@ func TestAReplacedLinkIsAlwaysSent(t *testing.T) {
 
 		// The roll itself has invited nobody, and never had a link for member 2, of the West.
 		o.must(o.CloseNow(o.Context(), o.id))
-		time.Sleep(time.Minute)
+		time.Sleep(20 * time.Second)
 		o.readContests()
 		replace(1)
 		o.must(o.AmendMember(o.Context(), front, 2, new(rollchange.Renewal)))
@@ -186,7 +186,7 @@ func TestNobodyWhoLeftBeforeTheCloseIsWaitedFor(t *testing.T) {
 		}
 		want(1, 3, 6, 7)
 		o.must(o.CloseNow(ctx, o.id))
-		time.Sleep(time.Minute)
+		time.Sleep(20 * time.Second)
 		o.readContests()
 		o.must(o.AmendMember(ctx, front, 7, nil)) // too late to change who did not vote
 		want(3, 6, 7)
