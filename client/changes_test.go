@@ -72,6 +72,15 @@ func TestWeightThatHasVotedDoesNotVoteAgain(t *testing.T) {
 			u.restart()
 			u.want("InvalidJob", u.join("North", 60))
 		},
+		"the seller's constituency has closed": func(u *union) {
+			u.vote(u.north, 0)
+			u.weightCast(u.north)
+			u.want("", u.roll.Replace(u.Context(), 0))
+			u.want("InvalidJob", u.reweigh(1, 10, 69))
+			u.want("", u.reweigh(60, 10, 69))
+			u.want("AlreadyVoted", u.roll.Revoke(u.Context(), 0))
+			u.want("", u.roll.Revoke(u.Context(), 1))
+		},
 		"sold before the vote": func(u *union) {
 			u.want("", errors.Join(u.roll.Replace(u.Context(), 0), u.roll.Replace(u.Context(), 1), u.reweigh(1, 69)))
 			if _, _, err := u.roll.Link(0, client.Voter{Weight: 60, Group: "North"}); err == nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -79,22 +80,47 @@ func replacedElsewhere(roll *organising.VoterRoll, since uint64, own map[uint32]
 }
 
 // guardOfLeaver returns the polls in which one who is revoked must not have voted.
-func (r *StandingRoll) guardOfLeaver(roll *organising.VoterRoll, open openPolls) (polls []uint64) {
-	own := r.book.newLinks(roll)
+func (r *StandingRoll) guardOfLeaver(ctx context.Context, roll *organising.VoterRoll, open openPolls, serial uint32) (polls []uint64, _ error) {
+	own, spentIn := r.book.newLinks(roll), r.spentIn(ctx, roll)
 	for _, job := range open {
 		spec := job.Spec()
 		others := election.Holding{Rose: r.book.stakes[launchOf(spec)].hasRisen() || roll.GrewAt > spec.RollRevision || replacedElsewhere(roll, spec.RollRevision, own)}
-		if !spec.Unweighted && len(election.Weigh([]election.Holding{others, {Before: 1}}).Guarded) > 0 {
-			polls = append(polls, job.Id)
+		if spec.Unweighted || !others.Rose {
+			continue
 		}
+		spent, err := spentIn(spec)
+		if err != nil {
+			return nil, err
+		}
+		if verdict := election.Weigh([]election.Holding{others, {Before: 1, Cast: spent[serial]}}); len(verdict.Twice) > 0 {
+			return nil, api.Refuse(api.Reason_REASON_ALREADY_VOTED, "voter %d has voted in the election of poll %d", serial, job.Id)
+		}
+		polls = append(polls, job.Id)
 	}
 	slices.Sort(polls)
-	return slices.Compact(polls)
+	return slices.Compact(polls), nil
+}
+
+// spentIn returns a function that gives [election.WeightsSpent] for a constituency, and reads that only once.
+func (r *StandingRoll) spentIn(ctx context.Context, roll *organising.VoterRoll) func(*api.JobSpec) (map[uint32]uint64, error) {
+	read := sync.OnceValues(func() (map[uint32]uint64, error) {
+		unsealed, err := r.network.voter.UnsealedOf(ctx, roll.Id)
+		if err != nil {
+			return nil, err
+		}
+		return election.WeightsSpent(ctx, r.network.client(), unsealed)
+	})
+	return func(spec *api.JobSpec) (map[uint32]uint64, error) {
+		if spec.Electorate == nil {
+			return nil, nil
+		}
+		return read()
+	}
 }
 
 // admitWeights refuses a list by which weight could vote twice, and otherwise notes it.
 func (r *StandingRoll) admitWeights(ctx context.Context, roll *organising.VoterRoll, open openPolls, list []Voter) error {
-	own, next := r.book.newLinks(roll), stakes{}
+	own, spentIn, next := r.book.newLinks(roll), r.spentIn(ctx, roll), stakes{}
 	for _, job := range open {
 		spec := job.Spec()
 		if spec.Unweighted {
@@ -110,6 +136,13 @@ func (r *StandingRoll) admitWeights(ctx context.Context, roll *organising.VoterR
 		cast, err := election.WeightsCast(ctx, r.network.client(), job.Id)
 		if err != nil {
 			return err
+		}
+		spent, err := spentIn(spec)
+		if err != nil {
+			return err
+		}
+		for serial, weight := range spent {
+			cast[serial] = max(cast[serial], weight)
 		}
 		for place := range holdings {
 			holdings[place].Rose = holdings[place].Rose || hasMissed

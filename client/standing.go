@@ -226,8 +226,12 @@ func (r *StandingRoll) Revoke(ctx context.Context, place uint32) error {
 			return nil, nil
 		}
 		member, err := r.memberAt(roll, place)
-		withdrawn := &api.Generation{Serial: member.GetSerial(), Generation: organising.Withdrawn}
-		return &api.ChangeRoll{Generations: []*api.Generation{withdrawn}, UnlessVotedIn: r.guardOfLeaver(roll, open)}, err
+		if err != nil {
+			return nil, err
+		}
+		member.Generation = organising.Withdrawn
+		guarded, err := r.guardOfLeaver(ctx, roll, open, member.Serial)
+		return &api.ChangeRoll{Generations: []*api.Generation{member}, UnlessVotedIn: guarded}, err
 	}})
 	if api.ReasonOf(err) == api.Reason_REASON_ALREADY_VOTED {
 		return fmt.Errorf("%w, in which others may have gained weight, so theirs could vote twice: revoke them after its close, and until then Replace ends their link", err)

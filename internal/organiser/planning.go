@@ -49,7 +49,7 @@ func (d *Desk) beginChange(ctx context.Context, id string, request rollchange.Re
 	}
 	p, plan, open, err := d.planChange(id, request, seen)
 	if errors.Is(err, rollchange.ErrNeedsCast) {
-		if seen.cast, err = d.weightsCast(ctx, open); err == nil {
+		if err = d.readWeights(ctx, open, &seen); err == nil {
 			p, plan, _, err = d.planChange(id, request, seen)
 		}
 	}
@@ -100,16 +100,18 @@ func (d *Desk) awaitSeals(ctx context.Context, plan rollchange.Plan, unsealed []
 	return election.AwaitSeals(ctx, c, closed)
 }
 
-// weightsCast is by poll.
-func (d *Desk) weightsCast(ctx context.Context, open []rollchange.OpenPoll) (map[uint64]map[uint32]uint64, error) {
+func (d *Desk) readWeights(ctx context.Context, open []rollchange.OpenPoll, seen *sighting) error {
 	c, err := d.connect()
-	cast := map[uint64]map[uint32]uint64{}
+	seen.cast = map[uint64]map[uint32]uint64{}
 	for _, p := range open {
 		if err == nil && p.IsByWeight() {
-			cast[p.Number], err = election.WeightsCast(ctx, c, p.Number)
+			seen.cast[p.Number], err = election.WeightsCast(ctx, c, p.Number)
+		}
+		if err == nil && p.IsByWeight() && p.Spec.Electorate != nil && seen.spent == nil {
+			seen.spent, err = election.WeightsSpent(ctx, c, seen.unsealed)
 		}
 	}
-	return cast, err
+	return err
 }
 
 // A sighting is what was read from the network for a plan, and is not in the store.
@@ -117,7 +119,9 @@ type sighting struct {
 	counted   client.Roll
 	unsealed  []*api.Job
 	elections election.UnderWay
-	cast      map[uint64]map[uint32]uint64
+	// cast is by poll.
+	cast  map[uint64]map[uint32]uint64
+	spent map[uint32]uint64
 }
 
 // planChange also returns what it planned from.
@@ -200,6 +204,9 @@ func openPolls(tx *store.Tables, front *Poll, seen sighting) (open []rollchange.
 	for _, p := range append(known, unknown...) {
 		o := rollchange.OpenPoll{ID: p.ID, Number: p.Number, Spec: p.Job.Spec(), Admitted: p.Admitted, Counted: p.Job.ElectorateNow().Size, LacksTurnout: p.LacksTurnout(), InMeeting: p.InMeeting}
 		o.LacksHistory, o.HasClosed, o.Cast = p.LacksHistory(), !time.Now().Before(p.Closes()), seen.cast[p.Number]
+		if o.Spec.GetElectorate() != nil {
+			o.Spent = seen.spent
+		}
 		if o.Shifts, err = tx.History.Shifts(p); err != nil {
 			return nil, err
 		}

@@ -57,7 +57,7 @@ func (f firm) holds(shares ...uint64) error {
 }
 
 func TestWeightThatHasVotedDoesNotVoteAgain(t *testing.T) {
-	const twice = "v0@example.org has voted in a poll that is still open"
+	const twice = "v0@example.org has voted, and voting is still open"
 	for name, play := range map[string]func(firm){
 		"at once": func(f firm) {
 			f.votes(0)

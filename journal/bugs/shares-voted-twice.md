@@ -10,7 +10,7 @@
 
 - What a member has cast is read from the poll's rows, so it does not depend on what a store has seen.
 - Whoever loses weight in this very change may be voting at that moment. Their link is ended by a write that names the poll in `unless_voted_in`, so the ledger decides.
-- It goes by the whole roll, since shares can pass to another constituency. A roll on which everybody has one vote is left alone.
+- It goes by the whole roll, since shares can pass to another constituency, and counts one that has closed ahead of the rest of its election. A roll on which everybody has one vote is left alone.
 - A library's `enlarge` ends no link. So a member who is listed with less is taken to have cast it all, unless this program has replaced their link and given no heavier one since.
 
 | Option | Verdict |
@@ -21,6 +21,6 @@
 
 **Cost.** A sale cannot be told from a leaver and an unrelated joiner, so those two must wait as well. A change that could be one half of a sale reads all the poll's rows. A store or a program that has missed changes assumes that somebody gained.
 
-**Not covered.** If weight is added first, and both holders vote before it is taken away, the second step is refused but both votes stand: the roll did weigh that much. A contest that has closed is not looked at while the rest of its election is open. A program that has restarted [cannot tell whose weight it lists lower](heavier-links-shut-members-out.md#without-enlarge) until they have voted.
+**Not covered.** If weight is added first, and both holders vote before it is taken away, the second step is refused but both votes stand: the roll did weigh that much. A program that has restarted [cannot tell whose weight it lists lower](heavier-links-shut-members-out.md#without-enlarge) until they have voted.
 
-**Test.** `TestWeightThatHasVotedDoesNotVoteAgain`, in the desk and in the Go library; `TestTheModuleChangesARoll`; `TestAChangeIsWeighedAsInGo`
+**Test.** `TestWeightThatHasVotedDoesNotVoteAgain`, in the desk and in the Go library; `TestSharesThatVotedInOneConstituencyDoNotVoteInAnother`; `TestTheModuleChangesARoll`; `TestAChangeIsWeighedAsInGo`

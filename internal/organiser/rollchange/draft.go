@@ -86,7 +86,7 @@ func newDraft(r Roll, request Request) *draft {
 		if !isNamed[key] && (v.Weight > 0 || len(r.Open) > 0) {
 			d.twins.see(v)
 		}
-		if slices.ContainsFunc(r.Open, func(p OpenPoll) bool { return p.Cast[v.Serial] > v.Weight }) {
+		if slices.ContainsFunc(r.Open, func(p OpenPoll) bool { return max(p.Cast[v.Serial], p.Spent[v.Serial]) > v.Weight }) {
 			d.lighterThanCast = append(d.lighterThanCast, v)
 		}
 		if v.Proxy.Given {

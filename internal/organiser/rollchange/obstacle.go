@@ -123,7 +123,7 @@ var obstacleWords = map[Obstacle]string{
 	MovesAVoter:      "{voter} has voted, and cannot be moved to another constituency until the election has closed.",
 	MovesTooLate:     "{voter} may have voted in poll {count}, which has closed, and cannot be moved to another constituency until the rest of the election has.",
 	MovesTooMany:     "While a poll is open, at most {count} members can be moved to other constituencies, or lose weight to others, at once.",
-	WeightVotesTwice: "{voter} has voted in a poll that is still open. With weight taken from them and given to others, it could vote twice. Make this change once the poll has closed.",
+	WeightVotesTwice: "{voter} has voted, and voting is still open. With weight taken from them and given to others, it could vote twice. Make this change once voting has closed.",
 	LeaversAddress:   "{voter} was the address of a member who has left. To bring them back, add them.",
 	RemakeMustWait:   "This copy of the roll is out of date, and cannot be remade while poll {count} is open.",
 	RemakeEndsLinks:  "This copy of the roll is out of date, and to remake it would end {count} links.",

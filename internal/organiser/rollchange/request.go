@@ -110,6 +110,8 @@ type OpenPoll struct {
 	LacksHistory, HasClosed bool
 	// Cast has the weights that it has counted, by voter number. It is nil until [ErrNeedsCast].
 	Cast map[uint32]uint64
+	// Spent is likewise, for a constituency, with those of [election.WeightsSpent].
+	Spent map[uint32]uint64
 }
 
 // A Shift is a member who has changed since a poll's launch.

@@ -44,7 +44,7 @@ func (d *draft) movesWeight() bool {
 }
 
 // holdingsIn goes by the whole roll, since shares can pass to another constituency.
-// It also reports whether an earlier change may have left somebody with less than they voted with.
+// It also reports whether somebody may have less than they voted with, beyond what a guard would catch.
 func (d *draft) holdingsIn(p OpenPoll) (members []Member, holdings []election.Holding, isInDoubt bool) {
 	changes := map[uint32]memberChange{}
 	for _, v := range d.lighterThanCast {
@@ -62,6 +62,10 @@ func (d *draft) holdingsIn(p OpenPoll) (members []Member, holdings []election.Ho
 		if c.before != nil {
 			h.Before = c.before.Weight
 		}
+		if spent := p.Spent[c.after.Serial]; spent > h.After {
+			h.Cast = max(h.Cast, spent)
+		}
+		isInDoubt = isInDoubt || (h.After < h.Before && p.Spec.Electorate != nil)
 		first, most := h.Before, h.Before
 		if moved, hasMoved := p.Shifts[id]; hasMoved {
 			first, most = moved.First, moved.Most

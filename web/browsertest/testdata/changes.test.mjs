@@ -85,6 +85,18 @@ const cases = {
     await roll.revoke(3);
   },
 
+  async "weight that has voted in a constituency which has closed does not vote in another"(connecting) {
+    const { roll, voters, members, polls: [north], vote, weightCast } = await elect(connecting, [60, 10, 10, 10]);
+    await vote(north, 0);
+    await weightCast(north);
+    await roll.replace(0);
+    voters[2].weight = 69;
+    await assert.rejects(roll.enlarge({ ...members, voters: voters.with(0, { group: "North" }) }), /they have voted with/);
+    await roll.enlarge(members);
+    await assert.rejects(roll.revoke(0), { reason: "AlreadyVoted" });
+    await roll.revoke(1);
+  },
+
   async "one gateway cannot have a voter moved"(connecting) {
     const { roll, voters, members, polls: [north], vote } = await elect(connecting, [1, 1, 1, 1]);
     await vote(north, 0);

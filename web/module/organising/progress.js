@@ -147,7 +147,7 @@ export async function openPollsOf(writer, requester, roll, options) {
 /**
  * Comes before a change that ends links, and returns once those of a roll's polls that have closed are sealed.
  * Until then a ballot that came in time may be on its way, and the ledger would refuse it as Revoked.
- * @type {(writer: Writer, unsealed: OpenPoll[], options?: Retrying) => Promise<void>}
+ * @type {(writer: Writer, unsealed: Pick<OpenPoll, "id" | "stage" | "closesMs">[], options?: Retrying) => Promise<void>}
  */
 export async function awaitSeals(writer, unsealed, options) {
   const awaitsSeal = (/** @type {{stage: string, closesMs: number}} */ { stage, closesMs }) => stage === "Voting" && closesMs <= Date.now();

@@ -1,6 +1,7 @@
 // Tells weights.js what a program knows of its members' weights. What it does not know, it takes for the worse. It follows client/stakes.go.
 
 import { isProxy } from "../net/rolls.js";
+import { Refusal } from "../refusal.js";
 import { weigh } from "./weights.js";
 
 /** @import { Terms } from "../organiser.js" */
@@ -13,6 +14,8 @@ import { weigh } from "./weights.js";
  * @property {(place: number) => number} numberOf
  * @property {(serial: number) => boolean} hasLeft
  * @property {Map<number, number>} own the weights of the present links that it has replaced, by voter number
+ * @property {(poll: OpenPoll) => Promise<Map<number, number>>} castIn
+ * @property {(poll: OpenPoll) => Promise<Map<number, number>>} spentIn is empty but for a constituency
  */
 
 /** The contests of an election share one. @type {(spec: {rollRevision?: number | string, closesMs: number | string}) => string} */
@@ -44,20 +47,24 @@ export class Stakes {
     this.#listed.set(launchOf(spec), { ...withList(last, list, untilMs), isLate: last?.isLate ?? false });
   }
 
-  /** Returns the polls in which one who is revoked must not have voted. @type {(view: View, open: OpenPoll[]) => number[]} */
-  guardOfLeaver(view, open) {
-    const guarded = open.filter((poll) => {
+  /** Returns the polls in which one who is revoked must not have voted. @type {(view: View, open: OpenPoll[], serial: number) => Promise<number[]>} */
+  async guardOfLeaver(view, open, serial) {
+    const guarded = new Set();
+    for (const poll of open.filter(({ spec }) => !spec.unweighted)) {
       const rose = hasRisen(this.#listed.get(launchOf(poll.spec))) || Number(view.roll.grewAt) > Number(poll.spec.rollRevision ?? 0) || isReplacedElsewhere(view, poll);
-      return !poll.spec.unweighted && weigh([{ rose, before: 0, after: 0, cast: 0 }, { rose: false, before: 1, after: 0, cast: 0 }]).guarded.length > 0;
-    });
-    return [...new Set(guarded.map(({ id }) => id))];
+      if (!rose) continue;
+      const { twice } = weigh([{ rose, before: 0, after: 0, cast: 0 }, { rose: false, before: 1, after: 0, cast: (await view.spentIn(poll)).get(serial) ?? 0 }]);
+      if (twice.length > 0) throw new Refusal("AlreadyVoted", `voter ${serial} has voted in the election of poll ${poll.id}`);
+      guarded.add(poll.id);
+    }
+    return [...guarded];
   }
 
   /**
    * Refuses a list by which weight could vote twice, and otherwise notes it.
-   * @type {(view: View, open: OpenPoll[], list: Terms[], castIn: (id: number) => Promise<Map<number, number>>) => Promise<void>}
+   * @type {(view: View, open: OpenPoll[], list: Terms[]) => Promise<void>}
    */
-  async admit(view, open, list, castIn) {
+  async admit(view, open, list) {
     const next = new Map(this.#listed);
     for (const poll of open.filter(({ spec }) => !spec.unweighted)) {
       const { id, spec } = poll;
@@ -69,13 +76,14 @@ export class Stakes {
       const hadLeft = (/** @type {number} */ serial) => view.hasLeft(serial) && Number(view.roll.raisedAt.get(serial)) <= Number(spec.rollRevision ?? 0);
       const hasFallen = weights.some((weight, place) => weight < listed.most[place] && !hadLeft(serials[place]));
       if (!hasMissed && !(hasRisen(listed) && hasFallen)) continue;
-      const cast = await castIn(id);
+      const weighed = [await view.castIn(poll), await view.spentIn(poll)];
+      const castBy = (/** @type {number} */ i) => Math.max(...weighed.map((weights) => weights.get(serials[i]) ?? 0));
       const [place] = weigh(weights.map((after, i) => {
         const link = view.hasLeft(serials[i]) ? 0 : (view.own.get(serials[i]) ?? listed.most[i]);
-        return { rose: hasMissed || listed.most[i] > (listed.first[i] ?? 0), before: after, after, cast: Math.max(cast.get(serials[i]) ?? 0, link > after ? link : 0) };
+        return { rose: hasMissed || listed.most[i] > (listed.first[i] ?? 0), before: after, after, cast: Math.max(castBy(i), link > after ? link : 0) };
       })).twice;
       if (place === undefined) continue;
-      const which = Number(cast.get(serials[place])) > weights[place] ? "they have voted with; wait for its close" : "their link may still have; replace that first, and issue the new one afterwards";
+      const which = castBy(place) > weights[place] ? "they have voted with; wait for its close" : "their link may still have; replace that first, and issue the new one afterwards";
       throw new RangeError(`poll ${id} is open, and weight could vote twice in it: others may have gained some, and the member at place ${place} has lost weight that ${which}`);
     }
     this.#listed = next;

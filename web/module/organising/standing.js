@@ -21,7 +21,7 @@ import { fits, minBallotsOf, standingSpareOf } from "./room.js";
 import { checkOnceEach, countsIn, isMember, missedEveryClose, notAMember, rollsAtClose } from "./sender.js";
 import { lastCount } from "./sizes.js";
 import { checkCrowds, hasWeights, linksOf, sizeOf } from "./voters.js";
-import { weightsCast } from "./weights.js";
+import { weightsCast, weightsSpent } from "./weights.js";
 
 /** @import { Retrying } from "../quorumglass.js" */
 /** @import { ElectionPlan, ElectionQuote, Giver, Launching, Members, Organiser, Paper, RollPlan, Terms } from "../organiser.js" */
@@ -119,19 +119,26 @@ export class StandingRoll {
    * @type {(roll: Roll, open: OpenPoll[], list: Terms[], options?: Retrying) => Promise<void>}
    */
   async #admit(roll, open, list, options) {
-    const { book, writer } = this.#desk;
+    const { book } = this.#desk;
     const heaviest = book.admitted?.atLeast(list) ?? list;
     for (const poll of open) this.#checkRoom(roll, heaviest, poll);
-    await book.stakes.admit(this.#view(roll), open, list, (id) => weightsCast(writer, id, options));
+    await book.stakes.admit(this.#view(roll, open, options), open, list);
     const untilMs = latestCloseOf(open.filter(({ spec }) => !spec.unweighted));
     book.admitted = new Admitted().with(heaviest, untilMs).with(list, untilMs);
     book.isWeightless = !hasWeights(heaviest);
     if (contestsAmong(open).length > 0) this.#noteSeats(roll, list, latestCloseOf(contestsAmong(open)));
   }
 
-  /** @type {(roll: Roll) => import("./stakes.js").View} */
-  #view(roll) {
-    return { roll, numberOf: (place) => this.numberOf(place), hasLeft: (serial) => roll.generations.get(serial) === withdrawn, own: this.#desk.book.ownLinks };
+  /** @type {(roll: Roll, open: OpenPoll[], options?: Retrying) => import("./stakes.js").View} */
+  #view(roll, open, options) {
+    const { book, writer } = this.#desk;
+    /** @type {Promise<Map<number, number>> | undefined} */
+    let spent;
+    return {
+      roll, numberOf: (place) => this.numberOf(place), hasLeft: (serial) => roll.generations.get(serial) === withdrawn, own: book.ownLinks,
+      castIn: ({ id }) => weightsCast(writer, id, options),
+      spentIn: async ({ spec }) => (spec.electorate ? (spent ??= weightsSpent(writer, contestsAmong(open), options)) : new Map()),
+    };
   }
 
   /** Takes a list's cells for the places that have none yet. Any beyond the roll's size are of an enlargement that was not made. @type {(roll: Roll, list: Terms[], untilMs: number) => void} */
@@ -240,8 +247,8 @@ export class StandingRoll {
   /** @type {(place: number, options?: Retrying) => Promise<void>} */
   async revoke(place, options) {
     const serial = this.numberOf(place);
-    await this.#change((roll, open) => roll.generations.get(serial) !== withdrawn && {
-      generations: [{ serial, generation: withdrawn }], unlessVotedIn: this.#desk.book.stakes.guardOfLeaver(this.#view(roll), open),
+    await this.#change(async (roll, open) => roll.generations.get(serial) !== withdrawn && {
+      generations: [{ serial, generation: withdrawn }], unlessVotedIn: await this.#desk.book.stakes.guardOfLeaver(this.#view(roll, open, options), open, serial),
     }, options).catch((error) => {
       if (error.reason === "AlreadyVoted") error.message += ", in which others may have gained weight, so theirs could vote twice: revoke them after its close, and until then replace ends their link";
       throw error;

@@ -1,7 +1,10 @@
 // The ledger counts a voter number once, but cannot tell whose shares a weight stands for. So while a weighted poll is open, weight may be
 // given out, or taken from those who have voted, but not both. This follows internal/net/client/election/weights.go, and web/moduletest holds it to that.
 
+import { closesMsOf, nameOf } from "../records.js";
 import { Refusal } from "../refusal.js";
+import { findElection } from "./election.js";
+import { awaitSeals } from "./progress.js";
 
 /** @import { Retrying } from "../quorumglass.js" */
 /** @import { Writer } from "./writer.js" */
@@ -40,7 +43,33 @@ export async function weightsCast(writer, id, options) {
       fromLeaf = Number(next);
     }
   }, options);
-  const cast = new Map();
-  for (const [serial, weight] of lists.flat()) cast.set(serial, Math.max(weight, cast.get(serial) ?? 0));
-  return cast;
+  return heaviest(lists.flat());
+}
+
+/** @type {(weights: Iterable<number[]>) => Map<number, number>} */
+function heaviest(weights) {
+  const bySerial = new Map();
+  for (const [serial, weight] of weights) bySerial.set(serial, Math.max(weight, bySerial.get(serial) ?? 0));
+  return bySerial;
+}
+
+/**
+ * Is weightsCast for the constituencies that have closed ahead of the rest of their election.
+ * Weight that has voted in one of those must not vote in another, and the ledger can no longer guard against that.
+ * @type {(writer: Writer, open: {id: number}[], options?: Retrying) => Promise<Map<number, number>>}
+ */
+export async function weightsSpent(writer, open, options) {
+  const records = new Map();
+  for (const { id } of open) {
+    if (records.has(id)) continue;
+    for (const record of (await findElection(writer, id, options))?.records ?? []) if (record) records.set(Number(record.id), record);
+  }
+  const spent = [];
+  for (const [id, record] of records) {
+    const [{ electorate, unweighted }, closesMs] = [record.requested.spec, closesMsOf(record)];
+    if (!electorate || unweighted || record.final?.failure || (!record.sealed && Date.now() < closesMs)) continue;
+    await awaitSeals(writer, [{ id, stage: nameOf(record.stage), closesMs }], options);
+    spent.push([...(await weightsCast(writer, id, options).catch((error) => (error.reason === "Gone" ? [] : Promise.reject(error))))]);
+  }
+  return heaviest(spent.flat());
 }

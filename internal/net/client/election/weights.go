@@ -67,3 +67,32 @@ func WeightsCast(ctx context.Context, c *client.Client, poll uint64) (map[uint32
 	}
 	return cast, err
 }
+
+// WeightsSpent is [WeightsCast] for the constituencies that have closed ahead of the rest of their election.
+// Weight that has voted in one of those must not vote in another, and the ledger can no longer guard against that.
+func WeightsSpent(ctx context.Context, c *client.Client, unsealed []*api.Job) (map[uint32]uint64, error) {
+	all, err := FindUnderWay(ctx, c, unsealed)
+	if err != nil {
+		return nil, err
+	}
+	spent := map[uint32]uint64{}
+	for _, e := range all {
+		for _, contest := range e.Contests {
+			job := contest.Job
+			if job.Spec().GetElectorate() == nil || job.Spec().Unweighted || isOpen(job, time.Now()) || job.Stage == api.Stage_STAGE_FAILED || contest.Outlived {
+				continue
+			}
+			if err := AwaitSeals(ctx, c, []uint64{job.Id}); err != nil {
+				return nil, err
+			}
+			cast, err := WeightsCast(ctx, c, job.Id)
+			if err != nil {
+				return nil, err
+			}
+			for serial, weight := range cast {
+				spent[serial] = max(spent[serial], weight)
+			}
+		}
+	}
+	return spent, nil
+}
