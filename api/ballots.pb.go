@@ -380,13 +380,16 @@ func (x *GetAgendaRequest) GetOrOld() bool {
 
 type GetAgendaResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Newest first: all that have yet to end, and for a standing roll the last few whose end the gateway saw.
+	// Newest first, and at most 512: all that have yet to end, and for a standing roll the last few whose end
+	// the gateway saw. An election's ended contests stay for as long as another of its contests takes ballots.
 	Items  []*GetAgendaResponse_Item `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
 	Digest []byte                    `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The list may lack an open poll, so the only one on it need not be the one that a voter means.
 	Old bool `protobuf:"varint,3,opt,name=old,proto3" json:"old,omitempty"`
 	// The ledger's time, as the gateway reckons it. It is set if the list is old.
-	TimeMs        int64 `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	TimeMs int64 `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// How many groups each of the roll's breakdowns has. It is set if an item has limits.
+	GroupCounts   []uint32 `protobuf:"varint,5,rep,packed,name=group_counts,json=groupCounts,proto3" json:"group_counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -449,6 +452,13 @@ func (x *GetAgendaResponse) GetTimeMs() int64 {
 	return 0
 }
 
+func (x *GetAgendaResponse) GetGroupCounts() []uint32 {
+	if x != nil {
+		return x.GroupCounts
+	}
+	return nil
+}
+
 type GetAgendaResponse_Item struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -456,7 +466,11 @@ type GetAgendaResponse_Item struct {
 	Title   string                 `protobuf:"bytes,3,opt,name=title,proto3" json:"title,omitempty"`
 	OpensMs int64                  `protobuf:"varint,4,opt,name=opens_ms,json=opensMs,proto3" json:"opens_ms,omitempty"`
 	// As it was last moved.
-	ClosesMs      int64 `protobuf:"varint,5,opt,name=closes_ms,json=closesMs,proto3" json:"closes_ms,omitempty"`
+	ClosesMs int64 `protobuf:"varint,5,opt,name=closes_ms,json=closesMs,proto3" json:"closes_ms,omitempty"`
+	// Those of its electorate, so that a member need fetch only the polls that admit them. Version 4.0 gives none.
+	Limits []*Electorate_Limit `protobuf:"bytes,6,rep,name=limits,proto3" json:"limits,omitempty"`
+	// The nonce of the election that it is a contest of, once the gateway has its details. Version 4.0 gives none.
+	Election      []byte `protobuf:"bytes,7,opt,name=election,proto3" json:"election,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -526,6 +540,20 @@ func (x *GetAgendaResponse_Item) GetClosesMs() int64 {
 	return 0
 }
 
+func (x *GetAgendaResponse_Item) GetLimits() []*Electorate_Limit {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+func (x *GetAgendaResponse_Item) GetElection() []byte {
+	if x != nil {
+		return x.Election
+	}
+	return nil
+}
+
 var File_quorumglass_v1_ballots_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_ballots_proto_rawDesc = "" +
@@ -553,18 +581,21 @@ const file_quorumglass_v1_ballots_proto_rawDesc = "" +
 	"\x10GetAgendaRequest\x12\x12\n" +
 	"\x04roll\x18\x01 \x01(\x04R\x04roll\x12#\n" +
 	"\runless_digest\x18\x02 \x01(\fR\funlessDigest\x12\x15\n" +
-	"\x06or_old\x18\x03 \x01(\bR\x05orOld\"\xa8\x02\n" +
+	"\x06or_old\x18\x03 \x01(\bR\x05orOld\"\xa1\x03\n" +
 	"\x11GetAgendaResponse\x12<\n" +
 	"\x05items\x18\x01 \x03(\v2&.quorumglass.v1.GetAgendaResponse.ItemR\x05items\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x10\n" +
 	"\x03old\x18\x03 \x01(\bR\x03old\x12\x17\n" +
-	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x1a\x91\x01\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12!\n" +
+	"\fgroup_counts\x18\x05 \x03(\rR\vgroupCounts\x1a\xe7\x01\n" +
 	"\x04Item\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x15.quorumglass.v1.StageR\x05stage\x12\x14\n" +
 	"\x05title\x18\x03 \x01(\tR\x05title\x12\x19\n" +
 	"\bopens_ms\x18\x04 \x01(\x03R\aopensMs\x12\x1b\n" +
-	"\tcloses_ms\x18\x05 \x01(\x03R\bclosesMs2\x9b\x02\n" +
+	"\tcloses_ms\x18\x05 \x01(\x03R\bclosesMs\x128\n" +
+	"\x06limits\x18\x06 \x03(\v2 .quorumglass.v1.Electorate.LimitR\x06limits\x12\x1a\n" +
+	"\belection\x18\a \x01(\fR\belection2\x9b\x02\n" +
 	"\x0eGatewayService\x12X\n" +
 	"\n" +
 	"GetBallots\x12!.quorumglass.v1.GetBallotsRequest\x1a\".quorumglass.v1.GetBallotsResponse\"\x03\x90\x02\x01\x12U\n" +
@@ -598,6 +629,7 @@ var file_quorumglass_v1_ballots_proto_goTypes = []any{
 	(*Refusal)(nil),                // 9: quorumglass.v1.Refusal
 	(*Row)(nil),                    // 10: quorumglass.v1.Row
 	(Stage)(0),                     // 11: quorumglass.v1.Stage
+	(*Electorate_Limit)(nil),       // 12: quorumglass.v1.Electorate.Limit
 }
 var file_quorumglass_v1_ballots_proto_depIdxs = []int32{
 	8,  // 0: quorumglass.v1.CastResponse.receipt:type_name -> quorumglass.v1.Receipt
@@ -605,17 +637,18 @@ var file_quorumglass_v1_ballots_proto_depIdxs = []int32{
 	10, // 2: quorumglass.v1.GetBallotsRequest.rows:type_name -> quorumglass.v1.Row
 	7,  // 3: quorumglass.v1.GetAgendaResponse.items:type_name -> quorumglass.v1.GetAgendaResponse.Item
 	11, // 4: quorumglass.v1.GetAgendaResponse.Item.stage:type_name -> quorumglass.v1.Stage
-	1,  // 5: quorumglass.v1.GatewayService.GetBallots:input_type -> quorumglass.v1.GetBallotsRequest
-	5,  // 6: quorumglass.v1.GatewayService.GetAgenda:input_type -> quorumglass.v1.GetAgendaRequest
-	3,  // 7: quorumglass.v1.GatewayService.GetGenesis:input_type -> quorumglass.v1.GetGenesisRequest
-	2,  // 8: quorumglass.v1.GatewayService.GetBallots:output_type -> quorumglass.v1.GetBallotsResponse
-	6,  // 9: quorumglass.v1.GatewayService.GetAgenda:output_type -> quorumglass.v1.GetAgendaResponse
-	4,  // 10: quorumglass.v1.GatewayService.GetGenesis:output_type -> quorumglass.v1.GetGenesisResponse
-	8,  // [8:11] is the sub-list for method output_type
-	5,  // [5:8] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	12, // 5: quorumglass.v1.GetAgendaResponse.Item.limits:type_name -> quorumglass.v1.Electorate.Limit
+	1,  // 6: quorumglass.v1.GatewayService.GetBallots:input_type -> quorumglass.v1.GetBallotsRequest
+	5,  // 7: quorumglass.v1.GatewayService.GetAgenda:input_type -> quorumglass.v1.GetAgendaRequest
+	3,  // 8: quorumglass.v1.GatewayService.GetGenesis:input_type -> quorumglass.v1.GetGenesisRequest
+	2,  // 9: quorumglass.v1.GatewayService.GetBallots:output_type -> quorumglass.v1.GetBallotsResponse
+	6,  // 10: quorumglass.v1.GatewayService.GetAgenda:output_type -> quorumglass.v1.GetAgendaResponse
+	4,  // 11: quorumglass.v1.GatewayService.GetGenesis:output_type -> quorumglass.v1.GetGenesisResponse
+	9,  // [9:12] is the sub-list for method output_type
+	6,  // [6:9] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_ballots_proto_init() }

@@ -13,7 +13,7 @@ import (
 // A Sheet is one member's ballot in an election. It names its polls, so however often it is cast, no answer lands in another.
 type Sheet struct {
 	Title, Description string
-	// Contests are those that the member may vote in, in the ballot's order.
+	// Contests are those that the member may vote in, in the ballot's order. One that was cancelled is left out.
 	Contests []Status
 	// Code is as in a [Ballot], and serves all the contests.
 	Code string
@@ -26,7 +26,8 @@ type Sheet struct {
 }
 
 // Sheet returns a link's ballot in the election that has a poll of this number. Zero means the one election that is open
-// on its roll, and is refused if any other poll is. It waits for the ledger, which casting does not need for a ticket.
+// on its roll, and is refused if any other poll is that admits the link. It needs no ledger, so while that is out, the
+// refusal may come only from [Sheet.Cast], and then no answer has been sent.
 // To vote in one contest alone, name it to [Network.Cast].
 func (n *Network) Sheet(ctx context.Context, link string, number uint64) (*Sheet, error) {
 	pass, err := passOf(link)
@@ -47,7 +48,7 @@ func (n *Network) Sheet(ctx context.Context, link string, number uint64) (*Sheet
 }
 
 // Cast takes an answer for each question of each contest, as [Network.Vote] does, and casts the contests side by side.
-// If any answer is not valid, it casts none.
+// If any answer is not valid, it casts none. Answers for the cancelled contests may all be given too, in their places, and are passed over.
 //
 // With a [*PartialError], the contests that have a receipt are counted. Call again with the same answers: it sends only the others.
 func (s *Sheet) Cast(ctx context.Context, answers ...[]int) (receipts [][]byte, err error) {
@@ -69,7 +70,8 @@ func (s *Sheet) Cast(ctx context.Context, answers ...[]int) (receipts [][]byte, 
 			receipts[i] = earlier.([]byte)
 			return nil
 		}
-		if receipts[i], err = s.network.Cast(ctx, Ballot{Link: s.link, Poll: contest.Job.Id, Answers: byContest[i], Code: s.Code}); err == nil {
+		ballot := Ballot{Link: s.link, Poll: contest.Job.Id, Answers: byContest[i], Code: s.Code}
+		if receipts[i], err = s.network.send(ctx, order{Ballot: ballot, confirm: s.network.voter.SheetConfirmation(s.sheet)}); err == nil {
 			s.counted.Store(key, receipts[i])
 		}
 		return err

@@ -15,6 +15,7 @@ import (
 	inner "github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
 // NoAnswer is the value of an option that the voter passes over, where the question allows that.
@@ -67,7 +68,7 @@ func (n *Network) Change(ctx context.Context, b Ballot, replaces []byte) (receip
 		return nil, err
 	}
 	b.Poll = cmp.Or(b.Poll, parent.GetJob())
-	return n.send(ctx, order{b, true, parent})
+	return n.send(ctx, order{Ballot: b, isChange: true, parent: parent})
 }
 
 // ChangeLast replaces a link's last ballot, wherever it was cast. It needs no receipt, and can get its ticket while the ledger is out.
@@ -132,6 +133,8 @@ type order struct {
 	isChange bool
 	// parent is nil for a change of whichever ballot is the last.
 	parent *api.Receipt
+	// confirm is set for a contest of an election that was guessed.
+	confirm func(context.Context) error
 }
 
 func (n *Network) send(ctx context.Context, o order) (receipt []byte, err error) {
@@ -208,12 +211,15 @@ func (n *Network) makeBallot(ctx context.Context, pass inner.Pass, o order, sent
 	if err != nil {
 		return err
 	}
-	if err := n.organiser.CheckOpened(ctx, poll.Job); err != nil {
+	if err := n.organiser.CheckOpened(rpc.ForVoter(ctx, poll.Job.RollID()), poll.Job); err != nil {
 		return err
 	}
 	made, err := n.encrypt(ctx, poll, pass, o, sent)
 	if err == nil {
 		sent.ballot, sent.confirm, sent.isProvisional = made.Data, n.voter.Confirmation(poll), poll.IsProvisional
+	}
+	if o.confirm != nil {
+		sent.confirm = o.confirm
 	}
 	return err
 }

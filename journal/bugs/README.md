@@ -132,6 +132,9 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 ## Mended
 
+- [A voter needed the ledger before their first stub, and nothing warned](voter-needed-the-ledger-before-a-stub.md)
+- [A holder's proxies waited for the receipt of their own vote](proxies-waited-for-a-receipt.md)
+- [A cancelled contest stayed on the ballot](cancelled-contest-stayed-on-the-ballot.md)
 - [No result could be read while two boxes of four were lost](result-needed-q-boxes.md)
 - [A replica's start waited for a compaction that synced its tables one by one](start-waited-for-a-compaction.md)
 - [One padded command could give replicas of 3.1 and of 4 different states](padded-command-parts-the-builds.md)

@@ -74,6 +74,8 @@ export interface Following extends Retrying {
 export type AgendaItem = Pick<Poll, "id" | "stage" | "title" | "opensMs" | "closesMs"> & {
   /** The gateway has lost touch with the ledger, so the list may lack an open poll. Let the voter see the question, and never take the only poll unasked. */
   mayBeOld?: true;
+  /** The same for all the contests of one election. Gateways of version 4.0 give none. */
+  electionNonce?: string;
 };
 
 /** One member's part of an election, as its contests' signed details list it. */
@@ -135,7 +137,7 @@ export interface Network {
   open(id: number, options?: Retrying): Promise<Poll>;
   /**
    * Gives a roll's polls, newest first: at once, whenever they change, and every 10 s besides. It ends when its signal aborts.
-   * Of those that have ended it has only a standing roll's last 50, and only since the gateway began.
+   * Of those that have ended it has the contests of an election that is still open, and a standing roll's last 50 since the gateway began.
    */
   agenda(roll: number, options?: Following): AsyncGenerator<AgendaItem[]>;
   /** Fetches the same details, for all that they add to the poll's questions. */

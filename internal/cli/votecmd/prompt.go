@@ -29,7 +29,7 @@ func (b *booth) askForAnswers(ctx context.Context) error {
 	if poll.Job.GetStage() > api.Stage_STAGE_VOTING {
 		return api.Refuse(api.Reason_REASON_TOO_LATE, "poll %d has closed", b.id)
 	}
-	details := b.Details(fetching, b.client.Client, poll.Job)
+	details := b.detailsOf(fetching, poll)
 	questions := resultview.DescribeQuestions(poll.Job.Spec(), details)
 	cancel()
 
@@ -54,6 +54,14 @@ func (b *booth) askForAnswers(ctx context.Context) error {
 	}
 	b.args, b.isAsked, b.began = texts, true, time.Now()
 	return nil
+}
+
+// detailsOf returns nil if they cannot be had.
+func (b *booth) detailsOf(ctx context.Context, poll *voting.Poll) *api.Details {
+	if b.contest != nil && b.contest.details != nil {
+		return b.contest.details
+	}
+	return b.Details(ctx, b.client.Client, poll.Job)
 }
 
 // hasBallotToSend reports whether a run with no answers is about a ballot that the folder has.

@@ -34,6 +34,8 @@ type booth struct {
 	terminal *bufio.Reader
 	isAsked  bool
 	disk     *disk
+	// heldBack is set if this is one of several votes that a holder casts in one run.
+	heldBack *heldBack
 	// loginDir is a folder that the end of this login empties. It is empty if there is none.
 	loginDir string
 

@@ -12,6 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/resultview"
 )
@@ -38,7 +39,7 @@ func (b *booth) make(ctx context.Context) (*madeBallot, error) {
 	questions := resultview.Questions(poll.Job.Spec())
 	if len(b.args) == 0 {
 		b.Note("Poll %d: %s", b.id, display.Plain(poll.Job.Spec().GetTitle()))
-		resultview.WriteQuestions(b.Notes, resultview.DescribeQuestions(poll.Job.Spec(), b.Details(ctx, b.client.Client, poll.Job)))
+		resultview.WriteQuestions(b.Notes, resultview.DescribeQuestions(poll.Job.Spec(), b.detailsOf(ctx, poll)))
 		b.Note("")
 	}
 	answers, err := parseAnswers(questions, b.args)
@@ -46,7 +47,7 @@ func (b *booth) make(ctx context.Context) (*madeBallot, error) {
 		return nil, command.WithHint(err, `nothing was cast; "quorumglass vote --help" says how to answer`)
 	}
 	if !b.challenge {
-		if err := organising.New(b.client.Client).CheckOpened(ctx, poll.Job); err != nil {
+		if err := organising.New(b.client.Client).CheckOpened(rpc.ForVoter(ctx, poll.Job.RollID()), poll.Job); err != nil {
 			return nil, err
 		}
 	}

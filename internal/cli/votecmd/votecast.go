@@ -127,6 +127,7 @@ func (b *booth) cast(ctx context.Context) (err error) {
 	if b.turn > 0 && b.contest == nil {
 		b.remove(b.beginningPath()) // the ballot has its own
 	}
+	b.heldBack.hold()
 	receipt, err := b.send(ctx, kept)
 	if !unchecked && b.recallBeginning() && b.wasOvertaken(err) {
 		b.discard(data)

@@ -30,6 +30,7 @@ type contestPart struct {
 	confirm func(context.Context) error
 	// code is that of a first ballot that can be changed. It is the same in all the run's contests.
 	code    voting.ChangeCode
+	details *api.Details
 	receipt *receiptView
 }
 
@@ -69,7 +70,7 @@ func (b *booth) castIfElection(ctx context.Context, unchosen error) error {
 	}
 	sheet, err := b.findSheet(ctx, choice)
 	if sheet == nil && err == nil {
-		if isDone, err := b.castGuessed(ctx, choice); isDone {
+		if isDone, err := b.castWithoutDetails(ctx, choice); isDone {
 			return err
 		}
 		asking, cancel := b.LimitStall(ctx)
@@ -82,6 +83,12 @@ func (b *booth) castIfElection(ctx context.Context, unchosen error) error {
 	booths, err := b.fillIn(ctx, sheet)
 	if err != nil {
 		return err
+	}
+	b.heldBack.hold()
+	// A sheet whose questions the voter has answered at the terminal is no guess.
+	if confirm := b.client.SheetConfirmation(sheet); confirm != nil && (b.isCasting() || b.terminal == nil) {
+		wrong, err := b.castGuessed(ctx, sheet, booths, func(ctx context.Context) (*voting.Sheet, error) { return sheet, confirm(ctx) })
+		return cmp.Or(explainUnfound(wrong), err)
 	}
 	noted := b.disk.do(func() error { return b.noteElection(sheet) })
 	return b.conclude(ctx, sheet, booths, castAll(ctx, sheet, booths, noted))
@@ -132,7 +139,10 @@ func (b *booth) trueSheet(ctx context.Context, choice *voting.ChoiceError, isLat
 func (b *booth) fillIn(ctx context.Context, sheet *voting.Sheet) (booths []*booth, _ error) {
 	code := ballot.NewChangeCode()
 	for i, contest := range sheet.Contests {
-		booths = append(booths, &booth{Session: b.Session, dir: b.dir, client: b.client, pass: b.pass, loginDir: b.loginDir, id: contest.Job.Id, isTold: i > 0, contest: &contestPart{code: code}})
+		booths = append(booths, &booth{
+			Session: b.Session, dir: b.dir, client: b.client, pass: b.pass, loginDir: b.loginDir, isTold: b.isTold || i > 0,
+			id: contest.Job.Id, poll: sheet.Opened(contest.Job.Id), contest: &contestPart{code: code, details: contest.Details},
+		})
 		if one := booths[i]; b.isChanging() { // which is held to the run's first try
 			one.code, one.isNamed, one.began, one.firstTried = b.code, true, b.began, time.Now()
 		}
@@ -231,7 +241,8 @@ func (b *booth) conclude(ctx context.Context, sheet *voting.Sheet, booths []*boo
 		}
 	}
 	b.disk.mark().wait()
-	if text, _ := os.ReadFile(b.electionPath()); string(text) == fmt.Sprint(booths[0].id) {
+	text, _ := os.ReadFile(b.electionPath())
+	if noted, err := command.ParsePoll(string(text)); err == nil && sheet.Has(noted) {
 		os.Remove(b.electionPath()) // if it stays, the next run only repeats this one
 	}
 	if later, ok := errors.AsType[*voting.MovedOnError](movedOn); ok {

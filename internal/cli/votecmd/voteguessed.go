@@ -1,6 +1,7 @@
 package votecmd
 
-// Only the ledger has the details that say which polls are an election's. While it is out, a member must still get their tickets.
+// While the ledger is out, a member must still get their tickets. So their stubs go to the election that
+// seems to be meant, and their ballots follow once the ledger has shown that it is.
 
 import (
 	"cmp"
@@ -11,10 +12,12 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
-// castGuessed is not done if the answers do not fit the guess, or the guess turns out wrong. Then no ballot was uploaded.
-func (b *booth) castGuessed(ctx context.Context, choice *voting.ChoiceError) (isDone bool, _ error) {
+// castWithoutDetails guesses the contests too. It is not done if the answers do not fit the guess,
+// or the guess turns out wrong. Then no ballot was uploaded.
+func (b *booth) castWithoutDetails(ctx context.Context, choice *voting.ChoiceError) (isDone bool, _ error) {
 	asking, cancel := b.LimitStall(ctx)
 	guessed, err := b.client.GuessSheet(asking, b.pass, choice)
 	if cancel(); err != nil {
@@ -27,28 +30,43 @@ func (b *booth) castGuessed(ctx context.Context, choice *voting.ChoiceError) (is
 	if err != nil {
 		return false, nil
 	}
-	check := &guessCheck{run: b, guessed: guessed, turn: semaphore.NewWeighted(1)}
+	wrong, err := b.castGuessed(ctx, guessed, booths, func(ctx context.Context) (*voting.Sheet, error) {
+		sheet, err := b.trueSheet(ctx, nil, true)
+		if err != nil {
+			return nil, err
+		}
+		if !sheet.Like(guessed) {
+			return nil, &voting.ChoiceError{Roll: guessed.Election.Roll}
+		}
+		if confirm := b.client.SheetConfirmation(sheet); confirm != nil {
+			err = confirm(ctx)
+		}
+		return sheet, err
+	})
+	return wrong == nil, err
+}
+
+// castGuessed uploads no ballot until verify has given the true sheet. If that shows the guess to be wrong, it returns only why.
+func (b *booth) castGuessed(ctx context.Context, guessed *voting.Sheet, booths []*booth, verify func(context.Context) (*voting.Sheet, error)) (wrong, _ error) {
+	check := &guessCheck{run: b, verify: verify, turn: semaphore.NewWeighted(1)}
 	for _, one := range booths {
 		one.contest.confirm = check.confirm
 	}
 	failure := castAll(ctx, guessed, booths, b.disk.mark())
-	if check.isWrong.Load() {
-		return false, nil
+	if wrong := check.wrong.Load(); wrong != nil {
+		return *wrong, nil
 	}
-	if found := check.found.Load(); found != nil {
-		guessed = found
-	}
-	return true, b.conclude(ctx, guessed, booths, failure)
+	return nil, b.conclude(ctx, cmp.Or(check.found.Load(), guessed), booths, failure)
 }
 
 // A guessCheck looks for the true sheet once for all the contests.
 type guessCheck struct {
-	run     *booth
-	guessed *voting.Sheet
+	run    *booth
+	verify func(context.Context) (*voting.Sheet, error)
 
-	turn    *semaphore.Weighted
-	found   atomic.Pointer[voting.Sheet]
-	isWrong atomic.Bool
+	turn  *semaphore.Weighted
+	found atomic.Pointer[voting.Sheet]
+	wrong atomic.Pointer[error]
 }
 
 func (g *guessCheck) confirm(ctx context.Context) error {
@@ -56,19 +74,19 @@ func (g *guessCheck) confirm(ctx context.Context) error {
 		return err
 	}
 	defer g.turn.Release(1)
-	if g.found.Load() == nil && !g.isWrong.Load() {
-		switch sheet, err := g.run.trueSheet(ctx, nil, true); {
+	if g.found.Load() == nil && g.wrong.Load() == nil {
+		switch sheet, err := g.verify(rpc.WithNotice(ctx)); {
 		case ctx.Err() != nil || api.ReasonOf(err).Retryable():
 			return cmp.Or(err, ctx.Err())
-		case err == nil && sheet.Like(g.guessed):
+		case err == nil:
 			g.found.Store(sheet)
 		default:
-			g.isWrong.Store(true)
+			g.wrong.Store(&err)
 		}
 	}
 	sheet := g.found.Load()
 	if sheet == nil {
-		return &voting.ChoiceError{Roll: g.guessed.Election.Roll} // at which a booth throws its ballot away
+		return &voting.ChoiceError{Roll: g.run.pass.RollID()} // at which a booth throws its ballot away
 	}
 	return g.run.disk.do(func() error { return g.run.noteElection(sheet) }).wait()
 }

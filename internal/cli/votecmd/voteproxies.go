@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/display"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
@@ -63,21 +64,85 @@ func (b *booth) castHeld(ctx context.Context) error {
 		b.Warn("this is your own vote alone; the link also holds proxies, which --for casts: %s", b.givers())
 		return b.cast(ctx)
 	}
-	var unfinished error
-	for i, vote := range append([]organising.Proxy{{Pass: b.pass}}, b.held...) {
-		one, whose := *b, "Your own vote"
-		if one.pass = vote.Pass; i > 0 {
-			whose = "Proxy for " + giverOf(vote)
+	// A receipt may come only after the close, so each vote is asked for as soon as the last is on its way.
+	var sent []*heldVote
+	var unfinished, interrupted error
+	for i, giver := range append([]organising.Proxy{{Pass: b.pass}}, b.held...) {
+		whose := "Your own vote"
+		if i > 0 {
+			whose = "Proxy for " + giverOf(giver)
 		}
 		b.Note("%s:", whose)
-		err := one.cast(ctx)
-		if ctx.Err() != nil {
-			return cmp.Or(err, ctx.Err())
+		vote := b.beginHeld(ctx, whose, giver.Pass)
+		if vote.isOnItsWay() {
+			sent = append(sent, vote)
+		} else {
+			unfinished = cmp.Or(unfinished, b.endHeld(ctx, vote))
 		}
-		if err != nil {
-			b.Warn("%v", err)
-			unfinished = cmp.Or(unfinished, fmt.Errorf("%s: %w", whose, err))
+		if interrupted = ctx.Err(); interrupted != nil {
+			break
 		}
 	}
-	return unfinished
+	if slices.ContainsFunc(sent, func(vote *heldVote) bool { return !vote.hasEnded() }) {
+		b.Note("Sent, but not yet counted. Keep this running until the receipts, which may come after the close.")
+	}
+	for _, vote := range sent {
+		b.Note("%s:", vote.whose)
+		unfinished = cmp.Or(unfinished, b.endHeld(ctx, vote))
+	}
+	return cmp.Or(unfinished, interrupted)
+}
+
+// A heldVote is being cast on a goroutine of its own.
+type heldVote struct {
+	whose  string
+	output *heldBack
+	// ended is closed once err is set.
+	ended chan struct{}
+	err   error
+}
+
+func (b *booth) beginHeld(ctx context.Context, whose string, pass client.Pass) *heldVote {
+	one := *b
+	one.Session, one.heldBack = holdingBack(*b.Session)
+	one.pass, one.isTold = pass, true
+	vote := &heldVote{whose: whose, output: one.heldBack, ended: make(chan struct{})}
+	go func() {
+		defer close(vote.ended)
+		vote.err = one.cast(ctx)
+	}()
+	return vote
+}
+
+// isOnItsWay waits until the vote needs the terminal no more. It is false if nothing was sent.
+func (v *heldVote) isOnItsWay() bool {
+	select {
+	case <-v.output.begun:
+	case <-v.ended:
+	}
+	return isClosed(v.output.begun)
+}
+
+func (v *heldVote) hasEnded() bool { return isClosed(v.ended) }
+
+func isClosed(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
+}
+
+// endHeld waits for a vote's end, and tells of it.
+func (b *booth) endHeld(ctx context.Context, vote *heldVote) error {
+	<-vote.ended
+	err := cmp.Or(vote.err, vote.output.release())
+	if err == nil {
+		return nil
+	}
+	if ctx.Err() == nil {
+		b.Warn("%v", err)
+	}
+	return fmt.Errorf("%s: %w", vote.whose, err)
 }

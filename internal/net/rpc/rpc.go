@@ -59,7 +59,7 @@ func ClientOptions() connect.ClientOption {
 		connect.WithReadMaxBytes(MaxMessageSize),
 		connect.WithCodec(codec{}),
 		connect.WithAcceptCompression("gzip", nil, nil),
-		connect.WithInterceptors(translator(Refusal), connect.UnaryInterceptorFunc(carryNotice)),
+		connect.WithInterceptors(translator(Refusal), connect.UnaryInterceptorFunc(carryNotice), connect.UnaryInterceptorFunc(carryVoter)),
 	)
 }
 
@@ -71,7 +71,7 @@ func HandlerOptions() connect.HandlerOption {
 		connect.WithCodec(jsonCodec("json")),
 		connect.WithCodec(jsonCodec("json; charset=utf-8")),
 		connect.WithCompression("gzip", nil, nil),
-		connect.WithInterceptors(translator(Error), connect.UnaryInterceptorFunc(fillFromBody), connect.UnaryInterceptorFunc(carryNotice)),
+		connect.WithInterceptors(translator(Error), connect.UnaryInterceptorFunc(fillFromBody), connect.UnaryInterceptorFunc(carryNotice), connect.UnaryInterceptorFunc(carryVoter)),
 	)
 }
 

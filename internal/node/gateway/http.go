@@ -5,6 +5,8 @@ import (
 	"context"
 	"net/http"
 
+	"connectrpc.com/connect"
+
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
@@ -32,11 +34,12 @@ func (g *gateway) handler(serving context.Context) http.Handler {
 		}
 	}
 	call, download := from(l.calls), from(l.downloads)
-	root, service := apiconnect.NewGatewayServiceHandler(relay{g, serving}, rpc.HandlerOptions())
+	options := connect.WithHandlerOptions(rpc.HandlerOptions(), connect.WithInterceptors(connect.UnaryInterceptorFunc(g.noteLookUps)))
+	root, service := apiconnect.NewGatewayServiceHandler(relay{g, serving}, options)
 	call(root, limit.Route{Serve: limit.Decoded(service)})
 	download(apiconnect.GatewayServiceGetBallotsProcedure, limit.Route{Deposit: limit.Bulky, Serve: limit.Decoded(service)})
 	mux.Handle(apiconnect.GatewayServiceGetAgendaProcedure, l.crossOrigin(l.agendas, limit.Route{MaxBody: maxQuestion, Memory: perWaiting - limit.PerRequest, Serve: limit.Decoded(service)}))
-	root, service = apiconnect.NewLedgerServiceHandler(relay{g, serving}, rpc.HandlerOptions())
+	root, service = apiconnect.NewLedgerServiceHandler(relay{g, serving}, options)
 	ledger := limit.Decoded(service)
 	call(root, limit.Route{Serve: ledger})
 	for _, procedure := range rpc.BulkyProcedures {
@@ -45,7 +48,7 @@ func (g *gateway) handler(serving context.Context) http.Handler {
 	from(l.polls)(apiconnect.LedgerServiceGetJobProcedure, limit.Route{Serve: ledger})
 	call(apiconnect.LedgerServiceSubmitProcedure, limit.Route{MaxBody: maxWrite, Serve: ledger})
 	mux.Handle(apiconnect.LedgerServiceWatchJobsProcedure, l.crossOrigin(l.watches, limit.Route{MaxBody: maxQuestion, Memory: perWatch, Serve: ledger}))
-	root, service = apiconnect.NewShareServiceHandler(relay{g, serving}, rpc.HandlerOptions())
+	root, service = apiconnect.NewShareServiceHandler(relay{g, serving}, options)
 	mux.Handle(root, l.crossOrigin(l.shares, limit.Route{MaxBody: maxQuestion, Memory: perCall, Serve: limit.Decoded(service)}))
 
 	g.routePath(serving, mux)

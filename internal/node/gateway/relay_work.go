@@ -21,7 +21,13 @@ const (
 	stride = 64 << 10
 )
 
+// GetBlobs gives a poll's details from memory if it can, so that a voter needs neither the ledger nor a turn.
 func (r relay) GetBlobs(ctx context.Context, request *api.GetBlobsRequest) (*api.GetBlobsResponse, error) {
+	if len(request.Hashes) == 1 {
+		if details := r.path.Details(request.Hashes[0]); details != nil {
+			return &api.GetBlobsResponse{Blobs: [][]byte{details}}, nil
+		}
+	}
 	read := func(ctx context.Context, _ *api.Job, shard *boxclient.Shard) (*api.GetBlobsResponse, error) {
 		blobs, err := shard.Blobs(ctx, request.Job, request.Hashes)
 		return &api.GetBlobsResponse{Blobs: blobs}, err

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/node/gateway/casting"
 )
 
 // GetBallots implements GatewayService.
@@ -13,14 +12,13 @@ func (g *gateway) GetBallots(ctx context.Context, request *api.GetBallotsRequest
 		ballots, err := g.path.Batch(ctx, request.Job, request.Batch)
 		return &api.GetBallotsResponse{Ballots: ballots}, err
 	}
-	ballots, err := forChange(ctx, g, request.Job, func() ([][]byte, error) { return g.path.Ballots(ctx, request.Job, request.Rows) })
+	ballots, err := g.path.Ballots(ctx, request.Job, request.Rows)
 	return &api.GetBallotsResponse{Ballots: ballots}, err
 }
 
 // GetAgenda implements GatewayService. A gateway that hears no news says so, and its callers turn to another.
 func (r relay) GetAgenda(ctx context.Context, request *api.GetAgendaRequest) (*api.GetAgendaResponse, error) {
 	if !request.OrOld && !r.isCurrent() {
-		r.path.LookUp(casting.ToChoose, request.Roll)(errOldAgenda)
 		return nil, errOldAgenda
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -33,7 +31,7 @@ func (r relay) GetAgenda(ctx context.Context, request *api.GetAgendaRequest) (*a
 	case !request.OrOld:
 		return nil, errOldAgenda
 	}
-	return &api.GetAgendaResponse{Items: list.Items, Digest: list.Digest, Old: true, TimeMs: r.ledger.Now().UnixMilli()}, nil
+	return &api.GetAgendaResponse{Items: list.Items, Digest: list.Digest, GroupCounts: list.GroupCounts, Old: true, TimeMs: r.ledger.Now().UnixMilli()}, nil
 }
 
 var errOldAgenda = api.Refuse(api.Reason_REASON_UNAVAILABLE, "this gateway's list of polls may be out of date, since it has lost touch with the ledger")

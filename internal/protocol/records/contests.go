@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/disclosure"
 )
 
 // LatestVersion is that of a poll which the tools of version 3.1 would misread. They refuse it
@@ -66,10 +67,15 @@ func InElectorate(spec *api.JobSpec, cell uint32) bool {
 
 // MeetsLimits is [InElectorate] for limits that are not yet in a request.
 func MeetsLimits(limits []*api.Electorate_Limit, breakdowns []*api.Breakdown, cell uint32) bool {
+	return len(limits) == 0 || MeetsLimitsOf(limits, Breakdowns(breakdowns), cell)
+}
+
+// MeetsLimitsOf is [MeetsLimits] for one who knows only how many groups each breakdown has.
+func MeetsLimitsOf(limits []*api.Electorate_Limit, groupCounts disclosure.Breakdowns, cell uint32) bool {
 	if len(limits) == 0 {
 		return true
 	}
-	groups, err := Breakdowns(breakdowns).Unpack(cell)
+	groups, err := groupCounts.Unpack(cell)
 	return err == nil && !slices.ContainsFunc(limits, func(limit *api.Electorate_Limit) bool {
 		return uint64(limit.GetBreakdown()) >= uint64(len(groups)) || !slices.Contains(limit.GetGroups(), groups[limit.GetBreakdown()])
 	})

@@ -6,7 +6,7 @@ import { meetsLimits } from "../records.js";
 import { Refusal } from "../refusal.js";
 
 /** @import { Answer, Contest, Poll } from "../quorumglass.js" */
-/** @typedef {{title?: string, description?: string, contests: {title?: string, limits?: object[]}[]}} Message is a details' election. */
+/** @typedef {{nonce?: string, title?: string, description?: string, contests: {title?: string, limits?: object[]}[]}} Message is a details' election. */
 /** @typedef {{title?: string, breakdowns?: object[], electorate?: {limits?: object[]}}} Spec */
 
 /** @param {Message} message */
@@ -34,6 +34,7 @@ export class Election {
   constructor(message, { breakdowns }, pass, cell) {
     const all = message.contests.map(({ title = "", limits }, place) => ({ place, title, isOwn: meetsLimits(limits, breakdowns, cell) }));
     this.id = digestOf(message);
+    this.nonce = message.nonce;
     this.title = message.title ?? "";
     this.description = message.description ?? "";
     /** @type {Contest[]} */

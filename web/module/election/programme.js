@@ -27,7 +27,7 @@ import { listedAs, pollsTitled } from "./search.js";
  * @property {boolean} [lacksDetails] It stands alone until they come, so that its voters can still get their tickets.
  */
 
-const atOnce = 6;
+const atOnce = 16;
 /** A list waits this long for a poll's details, and for each of their bytes. */
 const [detailsWaitMs, msPerByte] = [6000, 0.05];
 /** And this long for a contest that it lacks, which is sought again after that, and then ever less often. */
@@ -90,18 +90,11 @@ export class Programme {
 
   /** @type {(wanted: Pick<AgendaItem, "id">[], items: AgendaItem[], given?: Poll) => Promise<void>} */
   async learn(wanted, items, given) {
-    const queue = wanted.map(({ id }) => id).filter((id) => !this.#known.has(id));
-    const next = () => {
-      while (queue.length > 0 && this.#isPresumed(queue[0], items)) queue.shift();
-      return queue.shift();
-    };
-    // The first may well show that most of the others are other constituencies'.
-    const first = next();
-    if (first !== undefined) await this.#tryToLearn(first, given);
-    const hasDetails = !this.#known.get(first ?? 0)?.lacksDetails;
-    await Promise.all(Array.from({ length: atOnce }, async () => {
-      for (let id = next(); id !== undefined; id = next()) await this.#tryToLearn(id, undefined, hasDetails);
-    }));
+    let hasDetails = true;
+    await this.#fetchEach(wanted.filter(({ id }) => !this.#known.has(id)), items, async (id, isFirst) => {
+      await this.#tryToLearn(id, given, hasDetails);
+      if (isFirst) hasDetails = !this.#known.get(id)?.lacksDetails;
+    });
     await Promise.all([...this.#elections.values()].map((held) => this.#tryToComplete(held, items)));
     // These hold up no list. The next one has what they find.
     for (const [id, { poll, election, lacksDetails }] of this.#known) {
@@ -148,11 +141,31 @@ export class Programme {
   async #openAt(call, options) {
     const items = await this.#listAt(call);
     const isOpen = (/** @type {AgendaItem} */ { stage }) => stage !== "Decrypting" && !hasEnded({ stage });
-    for (const { id } of items.filter(isOpen)) if (!this.#isPresumed(id, items)) await this.#prove(id, options);
+    await this.#fetchEach(items.filter(isOpen), items, (id) => this.#prove(id, options));
     const open = [...this.#elections.values()].filter(({ election, beside }) => election.contests.length > 0 && isOpen(entryOf(election, items) ?? /** @type {Known} */ (this.#known.get(beside)).poll));
     if (open.length === 1) return open[0];
     const choices = open.map(({ election, beside }) => `${beside} for "${election.title}"`).join(", or ");
     throw new Refusal("NotFound", open.length === 0 ? `roll ${this.#voter.poll} has no open election for this member` : `several elections are open, so name a poll: ${choices}`);
+  }
+
+  /**
+   * Fetches some of a list's polls side by side, and passes over those that are presumed to be others' contests.
+   * @type {(wanted: Pick<AgendaItem, "id">[], items: AgendaItem[], fetch: (id: number, isFirst: boolean) => Promise<void>) => Promise<void>}
+   */
+  async #fetchEach(wanted, items, fetch) {
+    const queue = wanted.map(({ id }) => id);
+    const next = () => {
+      while (queue.length > 0 && this.#isPresumed(queue[0], items)) queue.shift();
+      return queue.shift();
+    };
+    // The first may well show that most of the others are other constituencies'. So one that the list calls a contest is first.
+    const contest = queue.findIndex((id) => items.some((item) => item.id === id && item.electionNonce));
+    if (contest > 0) queue.unshift(...queue.splice(contest, 1));
+    const first = next();
+    if (first !== undefined) await fetch(first, true);
+    await Promise.all(Array.from({ length: atOnce }, async () => {
+      for (let id = next(); id !== undefined; id = next()) await fetch(id, false);
+    }));
   }
 
   /** @type {(call: Call) => Promise<AgendaItem[]>} */
@@ -167,6 +180,8 @@ export class Programme {
    */
   #isPresumed(id, items) {
     const item = items.find((listed) => listed.id === id);
+    const isOthersIn = (/** @type {Held} */ { election }) => election.nonce === item?.electionNonce && election.hasOthersContest(item?.title ?? "");
+    if (item?.electionNonce && [...this.#elections.values()].some(isOthersIn)) return true;
     if (!item || items.some((other) => other.title === item.title && other !== item)) return false;
     const closesWith = (/** @type {Election} */ election) => items.some((other) => other.closesMs === item.closesMs && this.#known.get(other.id)?.election === election);
     const isOver = item.stage === "Decrypting" || hasEnded(item);
@@ -212,7 +227,7 @@ export class Programme {
   async #tryToComplete(held, items) {
     const { election, searches = 0, soughtMs = -Infinity } = held;
     const learn = async (/** @type {number} */ id) => this.#known.has(id) || this.#tryToLearn(id);
-    await Promise.all(election.sought.flatMap(({ title }) => listedAs(items, title)).map(learn));
+    await Promise.all(election.sought.flatMap(({ title }) => listedAs(items, title, election.nonce)).map(learn));
     if (election.sought.length > 0 && searches === (held.searches ?? 0) && performance.now() >= soughtMs + searchEveryMs * 2 ** (searches - 1)) {
       [held.searches, held.soughtMs] = [searches + 1, performance.now()];
       const search = within(searchEveryMs, undefined, (/** @type {AbortSignal} */ signal) => once((options) => this.#search(held, learn, options), signal)).catch(() => {});
@@ -232,7 +247,7 @@ export class Programme {
     }));
     const ask = async (/** @type {Call} */ call) => {
       const items = await this.#listAt(call);
-      await seek((title) => listedAs(items, title));
+      await seek((title) => listedAs(items, title, election.nonce));
       await seek((title) => pollsTitled(call, title, near));
       if (election.sought.length > 0) throw new Refusal("NotFound", "it lacks a contest");
     };

@@ -7,7 +7,7 @@ const mostOfATitle = 4;
 const mostPages = 16;
 
 /**
- * A roll's list lacks the polls that ended before the gateway began, or before 50 others. Their requester's list has them.
+ * A roll's list may lack the polls that ended before the gateway began, or before 50 others. Their requester's list has them.
  * @param {Call} call
  * @param {string} title
  * @param {{id: number, roll: number, requester: string}} beside a poll of the same election
@@ -25,5 +25,8 @@ export async function pollsTitled(call, title, { id, roll, requester }) {
   return found.filter((other) => other > roll).sort((a, b) => Math.abs(a - id) - Math.abs(b - id)).slice(0, mostOfATitle);
 }
 
-/** @type {(items: {id: number, title: string}[], title: string) => number[]} */
-export const listedAs = (items, title) => items.filter((item) => item.title === title).map(({ id }) => id).slice(0, mostOfATitle);
+/**
+ * Leaves out those that the list gives to another election.
+ * @type {(items: {id: number, title: string, electionNonce?: string}[], title: string, nonce?: string) => number[]}
+ */
+export const listedAs = (items, title, nonce) => items.filter((item) => item.title === title && (item.electionNonce ?? nonce) === nonce).map(({ id }) => id).slice(0, mostOfATitle);

@@ -13,7 +13,9 @@ const leastGapMs = 200;
 const longestRetryMs = 5000;
 
 /** @type {(item: Record<string, any>) => AgendaItem} */
-export const itemOf = ({ id, stage, title = "", opensMs = 0, closesMs }) => ({ id: Number(id), stage: nameOf(stage), title: String(title), opensMs: Number(opensMs), closesMs: Number(closesMs) });
+export const itemOf = ({ id, stage, title = "", opensMs = 0, closesMs, election }) => ({
+  id: Number(id), stage: nameOf(stage), title: String(title), opensMs: Number(opensMs), closesMs: Number(closesMs), ...(election && { electionNonce: String(election) }),
+});
 
 /**
  * Stays with the first gateway, which is the caller's choice, for as long as that answers.

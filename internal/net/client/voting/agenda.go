@@ -4,12 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/disclosure"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
@@ -22,7 +21,10 @@ type agendaItem = api.GetAgendaResponse_Item
 
 // UnsealedOf returns the proved records of a roll's polls that have yet to be sealed, oldest first.
 func (c *Client) UnsealedOf(ctx context.Context, roll uint64) ([]*api.Job, error) {
-	query := agendaQuery{roll: roll}
+	return c.unsealed(ctx, agendaQuery{roll: roll})
+}
+
+func (c *Client) unsealed(ctx context.Context, query agendaQuery) ([]*api.Job, error) {
 	list, err := c.agendaOf(ctx, query)
 	if err != nil {
 		return nil, err
@@ -34,6 +36,10 @@ func (c *Client) UnsealedOf(ctx context.Context, roll uint64) ([]*api.Job, error
 type agendaQuery struct {
 	roll  uint64
 	orOld bool
+	// cell, if set, leaves out the polls that do not admit it.
+	cell *uint32
+	// known, if set, is shared with the same voter's other queries.
+	known *proofs
 	// guessed, if set, asks instead for the roll's other polls that have been unsealed at any time since that one was guessed.
 	guessed *Poll
 }
@@ -46,24 +52,36 @@ type agenda struct {
 	oldMs int64
 	// doubted has those that an old list has and a fresh one lacks. They have ended, or are being hidden.
 	doubted []uint64
+	// closed has contests that admit the cell, and have ended before their elections.
+	closed []client.ProvenJob
+	// hasContest is a gateway's word that one of the polls is part of an election.
+	hasContest bool
+	// hasOthers says that polls were left out for not admitting the cell. isOthers says that they were not, since there was no other.
+	hasOthers, isOthers bool
 }
 
 func (a agenda) has(id uint64) bool {
 	return slices.ContainsFunc(a.polls, func(job client.ProvenJob) bool { return job.Record.Id == id })
 }
 
-func (a agenda) records() (jobs []*api.Job) {
-	for _, poll := range a.polls {
+func (a agenda) records() []*api.Job { return recordsOf(a.polls) }
+
+// recordsOf has each poll once, oldest first.
+func recordsOf(polls []client.ProvenJob) (jobs []*api.Job) {
+	for _, poll := range polls {
 		jobs = append(jobs, poll.Record)
 	}
-	slices.SortFunc(jobs, func(a, b *api.Job) int { return cmp.Compare(a.Id, b.Id) })
+	slices.SortStableFunc(jobs, func(a, b *api.Job) int { return cmp.Compare(a.Id, b.Id) })
 	return slices.CompactFunc(jobs, func(a, b *api.Job) bool { return a.Id == b.Id })
 }
 
 // join takes an old list for no witness of a fresh one.
 func (a agenda) join(b agenda) agenda {
 	if a.isOld() == b.isOld() {
-		return agenda{slices.Concat(a.polls, b.polls), slices.Concat(a.from, b.from), max(a.oldMs, b.oldMs), slices.Concat(a.doubted, b.doubted)}
+		return agenda{
+			polls: slices.Concat(a.polls, b.polls), from: slices.Concat(a.from, b.from), oldMs: max(a.oldMs, b.oldMs), doubted: slices.Concat(a.doubted, b.doubted),
+			closed: slices.Concat(a.closed, b.closed), hasContest: a.hasContest || b.hasContest, hasOthers: a.hasOthers || b.hasOthers,
+		}
 	}
 	fresh, old := a, b
 	if a.isOld() {
@@ -93,6 +111,7 @@ func (c *Client) firstAgendaOf(ctx context.Context, query agendaQuery) (agenda, 
 }
 
 func (c *Client) twoAgendas(query agendaQuery) client.Question[agenda] {
+	query.known = cmp.Or(query.known, new(proofs))
 	return client.Question[agenda]{
 		First: rand.Uint64(),
 		Put:   func(ctx context.Context, g *client.Gateway) (agenda, error) { return c.agendaFrom(ctx, g, query) },
@@ -132,32 +151,46 @@ type claim struct {
 	from  *client.Gateway
 	items []*agendaItem
 	oldMs int64
+	// others has the polls that were left out for not admitting the cell. hasOthers says that one of them is unsealed.
+	others    []uint64
+	hasOthers bool
 }
 
 func claimOf(ctx context.Context, g *client.Gateway, query agendaQuery) (claim, error) {
 	if query.guessed != nil {
 		return rivalsClaimedBy(ctx, g, query.guessed)
 	}
-	claimed, err := listedBy(ctx, g, query.roll, query.orOld)
-	claimed.items = slices.DeleteFunc(claimed.items, func(item *agendaItem) bool { return item.GetStage() > api.Stage_STAGE_VOTING })
+	claimed, err := listedBy(ctx, g, query)
+	claimed.items = unsealedAndTheirs(claimed.items, query.cell != nil)
 	return claimed, err
 }
 
 // listedBy returns a gateway's own list, which it has in memory. That has the last few polls that it saw end too.
-func listedBy(ctx context.Context, g *client.Gateway, roll uint64, orOld bool) (claim, error) {
+func listedBy(ctx context.Context, g *client.Gateway, query agendaQuery) (claim, error) {
 	// A gateway that had to refuse would take it that a voter was shut out.
-	list, err := g.Ballots.GetAgenda(ctx, &api.GetAgendaRequest{Roll: roll, OrOld: true})
+	list, err := g.Ballots.GetAgenda(ctx, &api.GetAgendaRequest{Roll: query.roll, OrOld: true})
 	switch {
 	case err != nil:
 		return claim{}, err
 	case len(list.Items) > mostListed:
 		return claim{}, errListTooLong
-	case !list.Old:
-		return claim{from: g, items: list.Items}, nil
-	case !orOld:
+	case len(list.GroupCounts) > disclosure.MaxBreakdowns:
+		return claim{}, client.FalseAnswer(errors.New("it lists more breakdowns than a roll can have"))
+	case list.Old && !query.orOld:
 		return claim{}, api.Refuse(api.Reason_REASON_UNAVAILABLE, "its list of polls may be out of date")
 	}
-	return claim{g, list.Items, max(list.TimeMs, 1)}, nil
+	claimed := claim{from: g}
+	if list.Old {
+		claimed.oldMs = max(list.TimeMs, 1)
+	}
+	for _, item := range list.Items {
+		if shutsOut(list, item, query.cell) {
+			claimed.others, claimed.hasOthers = append(claimed.others, item.GetId()), claimed.hasOthers || !hasClosed(item)
+		} else {
+			claimed.items = append(claimed.items, item)
+		}
+	}
+	return claimed, nil
 }
 
 func (c *Client) agendaFrom(ctx context.Context, g *client.Gateway, query agendaQuery) (agenda, error) {
@@ -166,29 +199,4 @@ func (c *Client) agendaFrom(ctx context.Context, g *client.Gateway, query agenda
 		return agenda{}, err
 	}
 	return c.proveClaim(ctx, query, claimed)
-}
-
-func (c *Client) proveClaim(ctx context.Context, query agendaQuery, claimed claim) (agenda, error) {
-	shown := agenda{oldMs: claimed.oldMs, from: []*client.Gateway{claimed.from}}
-	jobFrom := c.JobFrom
-	if query.orOld {
-		jobFrom = c.JobToVoteFrom
-	}
-	for _, item := range claimed.items {
-		// Asked for an open poll's key too, a gateway answers from its own copy.
-		job, err := jobFrom(ctx, claimed.from, &api.GetJobRequest{Id: item.GetId(), WithKey: item.GetStage() <= api.Stage_STAGE_VOTING, AtLeast: item.GetStage()})
-		switch {
-		case err != nil:
-			return agenda{}, err
-		case job.Record.RollID() != query.roll && query.guessed != nil: // a requester's list has other rolls' too
-		case job.Record.RollID() != query.roll:
-			return agenda{}, client.FalseAnswer(fmt.Errorf("poll %d is not of roll %d", item.GetId(), query.roll))
-		case job.Record.Stage <= api.Stage_STAGE_VOTING || query.guessed != nil:
-			shown.polls = append(shown.polls, job)
-			if job.IsProvisional && shown.oldMs == 0 { // and so is the list
-				shown.oldMs = time.Now().UnixMilli()
-			}
-		}
-	}
-	return shown, nil
 }

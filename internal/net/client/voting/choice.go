@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
 // A ChoiceError says that a standing roll has no open poll, or several, or one that is part of an election.
@@ -19,13 +20,15 @@ type ChoiceError struct {
 	// Open has their proved records.
 	Open []*api.Job
 
-	// list is the one that those came from, if they came from one.
-	list *agenda
+	// list is the one that those came from, if they came from one. known has what was fetched for it.
+	list  *agenda
+	known *proofs
 }
 
-// DetailsPatience is how long a voter who has answers, and no ticket, may wait to hear which polls are an election's. It is none if the ledger seems to be out.
+// DetailsPatience is how long a voter who has answers, and no ticket, may wait to hear which polls are an election's.
+// It is none if the ledger seems to be out, unless a gateway has shown that it keeps an election's details.
 func (e *ChoiceError) DetailsPatience() time.Duration {
-	if e != nil && e.list != nil && e.list.isOld() {
+	if e != nil && e.list != nil && e.list.isOld() && !e.list.hasContest {
 		return 0
 	}
 	return 500 * time.Millisecond
@@ -46,37 +49,32 @@ func (e *ChoiceError) Error() string {
 }
 
 // OpenFor is [Client.OpenToVote] for the poll that a pass's holder must mean: that whose own roll
-// it names, or else the only open one of its standing roll. Failing that it gives a [*ChoiceError].
+// it names, or else the only open one of its standing roll that admits it. Failing that it gives a [*ChoiceError].
 //
 // It needs no ledger, so the choice may be only a guess. Cast its ballots with [Client.Confirmation].
 func (c *Client) OpenFor(ctx context.Context, pass client.Pass) (*Poll, error) {
 	if pass.Roll == 0 {
 		return c.OpenToVote(ctx, pass.RollID())
 	}
-	poll, noPoll := c.open(ctx, pass.Roll, c.pollUnlessRollFrom)
+	ctx, known := rpc.ForVoter(ctx, pass.Roll), new(proofs)
+	poll, noPoll := c.open(ctx, pass.Roll, func(ctx context.Context, g *client.Gateway, _ uint64) (*Poll, error) {
+		return c.pollUnlessRollFrom(ctx, g, agendaQuery{roll: pass.Roll, orOld: true, cell: &pass.Group, known: known})
+	})
 	if poll != nil || (noPoll != nil && api.ReasonOf(noPoll) != api.Reason_REASON_NOT_FOUND) {
 		return poll, noPoll
 	}
-	list, err := c.agendaOf(ctx, agendaQuery{roll: pass.Roll, orOld: true})
-	if err == nil && list.oldMs != 0 && len(list.polls) == 0 {
-		list, err = c.agendaOf(ctx, agendaQuery{roll: pass.Roll})
-	}
+	choice, err := c.choiceFor(ctx, pass, known)
 	if err != nil {
 		return nil, err
 	}
-	if len(list.polls) == 0 { // so there is no ticket to hurry for
-		list = c.withWitness(ctx, agendaQuery{roll: pass.Roll}, list)
-	}
-	open := begunOrAll(list.records())
-	choice := &ChoiceError{pass.Roll, open, &list}
-	if len(open) == 1 {
+	if open := choice.Open; len(open) == 1 {
 		asking, cancel := context.WithTimeout(ctx, choice.DetailsPatience())
 		defer cancel()
-		if e, err := c.electionOf(asking, open[0]); e == nil {
-			return c.openListed(ctx, list, pass, open[0].Id, err == nil)
+		if e, err := c.electionOf(asking, known, open[0]); e == nil && (err == nil || !choice.list.hasContest) {
+			return c.openListed(ctx, *choice.list, pass, open[0].Id, err == nil)
 		}
 	}
-	if len(open) == 0 && noPoll != nil {
+	if len(choice.Open) == 0 && noPoll != nil {
 		if _, err := c.RollLeaves(ctx, pass.Roll, 0, 0); err != nil {
 			return nil, noPoll
 		}
@@ -84,14 +82,37 @@ func (c *Client) OpenFor(ctx context.Context, pass client.Pass) (*Poll, error) {
 	return nil, choice
 }
 
-// pollUnlessRollFrom returns nil if the number is proved to be a standing roll's, by a poll that names it.
-func (c *Client) pollUnlessRollFrom(ctx context.Context, g *client.Gateway, id uint64) (*Poll, error) {
-	poll, err := pollFrom(ctx, g, id, c.JobToVoteFrom)
+// choiceFor lists the open polls that admit a pass. If there is none it lists the others, which will then say why it is refused.
+func (c *Client) choiceFor(ctx context.Context, pass client.Pass, known *proofs) (*ChoiceError, error) {
+	query := agendaQuery{roll: pass.RollID(), orOld: true, cell: &pass.Group, known: known}
+	list, err := c.agendaOf(ctx, query)
+	if err == nil && len(list.polls) == 0 { // so there is no ticket to hurry for
+		if query.orOld = false; list.oldMs != 0 {
+			list, err = c.agendaOf(ctx, query)
+		}
+		if err == nil && len(list.polls) == 0 {
+			list = c.withWitness(ctx, query, list)
+		}
+	}
+	if err == nil && len(list.polls) == 0 && list.hasOthers {
+		query.cell = nil
+		list, err = c.agendaOf(ctx, query)
+		list.isOthers = true
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &ChoiceError{pass.RollID(), begunOrAll(list.records()), &list, known}, nil
+}
+
+// pollUnlessRollFrom returns nil if the query's number is proved to be a standing roll's, by a poll that names it.
+func (c *Client) pollUnlessRollFrom(ctx context.Context, g *client.Gateway, query agendaQuery) (*Poll, error) {
+	poll, err := pollFrom(ctx, g, query.roll, c.JobToVoteFrom)
 	if api.ReasonOf(err) != api.Reason_REASON_NOT_FOUND {
 		return poll, err
 	}
-	list, _ := c.agendaFrom(ctx, g, agendaQuery{roll: id, orOld: true}) // without it the refusal needs a witness
-	if slices.ContainsFunc(list.records(), func(job *api.Job) bool { return job.Id != id }) {
+	list, _ := c.agendaFrom(ctx, g, query) // without it the refusal needs a witness
+	if slices.ContainsFunc(list.records(), func(job *api.Job) bool { return job.Id != query.roll }) {
 		return nil, nil
 	}
 	return nil, err
@@ -105,13 +126,8 @@ func (c *Client) openListed(ctx context.Context, list agenda, pass client.Pass, 
 			return nil, err
 		}
 	}
-	if poll.standsAlone = standsAlone; !standsAlone || list.oldMs != 0 || !c.AreWitnesses(list.from) {
-		own := time.Now().UnixMilli()
-		theirs := cmp.Or(list.oldMs, own)
-		poll.guess = &guess{fromMs: min(own, theirs), toMs: max(own, theirs), doubted: list.doubted, cell: &pass.Group}
-		if list.oldMs == 0 {
-			poll.guess.fresh = &list
-		}
+	if poll.standsAlone, poll.cell = standsAlone, &pass.Group; !standsAlone || c.isDoubtful(list) {
+		poll.guess = guessFrom(list)
 	}
 	return poll, nil
 }
@@ -138,7 +154,7 @@ func (c *Client) CheckMeant(ctx context.Context, poll *Poll, firstTried time.Tim
 	if open.RollID() == open.GetId() {
 		return nil
 	}
-	isLater, ahead := c.IsLater(ctx, max(open.GetRequested().GetTimeMs(), open.Spec().GetOpensMs()), firstTried)
+	isLater, ahead := c.IsLater(rpc.ForVoter(ctx, open.RollID()), max(open.GetRequested().GetTimeMs(), open.Spec().GetOpensMs()), firstTried)
 	if isLater {
 		return &MovedOnError{Open: open}
 	}
@@ -151,10 +167,14 @@ func (c *Client) CheckMeant(ctx context.Context, poll *Poll, firstTried time.Tim
 // CheckNoneSince is for a vote that names no poll, and repeats one that is counted. It gives a [*MovedOnError] if a later poll is open,
 // unless the caller knows that the voter has answered that one.
 func (c *Client) CheckNoneSince(ctx context.Context, roll, counted uint64, isAnswered func(poll uint64) bool) error {
-	if roll == counted {
+	return c.checkNoneSince(ctx, agendaQuery{roll: roll}, counted, isAnswered)
+}
+
+func (c *Client) checkNoneSince(ctx context.Context, query agendaQuery, counted uint64, isAnswered func(poll uint64) bool) error {
+	if query.roll == counted {
 		return nil
 	}
-	unsealed, err := c.UnsealedOf(ctx, roll)
+	unsealed, err := c.unsealed(ctx, query)
 	for _, job := range unsealed {
 		if job.Id != counted && (isAnswered == nil || !isAnswered(job.Id)) && !opensLater(job) {
 			return &MovedOnError{job, counted}

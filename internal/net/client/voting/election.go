@@ -1,27 +1,29 @@
 package voting
 
+// A member answers their contests by place. So their ballot always has them all, the closed ones too, and a
+// poll that is part of an election is never taken for the only one: the answer might be meant for another.
+//
+// Gateways keep all that is asked for here in memory, so a member needs no ledger before their first stub.
+
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
-	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/election"
-	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
-// A member answers their contests by place. So their ballot always has them all, the closed ones too, and a
-// poll that is part of an election is never taken for the only one: the answer might be meant for another.
-
 // electionOf returns nil for a poll that stands alone.
-func (c *Client) electionOf(ctx context.Context, job *api.Job) (*election.Election, error) {
+func (c *Client) electionOf(ctx context.Context, known *proofs, job *api.Job) (*election.Election, error) {
 	if !election.MayBePart(job) {
 		return nil, nil
 	}
-	details, err := c.Details(ctx, job)
+	details, err := c.detailsOf(ctx, known, job)
 	if err != nil {
 		return nil, err
 	}
@@ -33,97 +35,151 @@ func (c *Client) isPartOfABallot(ctx context.Context, poll *Poll) (bool, error) 
 	if poll.standsAlone {
 		return false, nil
 	}
-	e, err := c.electionOf(ctx, poll.Job)
-	return e != nil && (poll.guess.cell == nil || len(e.For(*poll.guess.cell)) > 1), err
+	e, err := c.electionOf(ctx, new(proofs), poll.Job)
+	return e != nil && (poll.cell == nil || len(e.For(*poll.cell)) > 1), err
 }
 
-// A Sheet is one member's part of an election.
-type Sheet struct {
-	Election *election.Election
-	// Contests are those that admit them, in the ballot's order. Each has its poll.
-	Contests []election.Contest
-}
-
-// SheetIn returns that of the election which a poll is part of.
+// SheetIn returns a member's part of the election which a poll is part of.
 func (c *Client) SheetIn(ctx context.Context, pass client.Pass, poll uint64) (*Sheet, error) {
-	e, err := election.Find(ctx, c.Client, poll)
-	if err != nil {
+	ctx, known := rpc.ForVoter(ctx, pass.RollID()), new(proofs)
+	var e *election.Election
+	var list agenda
+	both, asking := errgroup.WithContext(ctx)
+	both.Go(func() error {
+		named, err := c.JobToVote(asking, poll)
+		if err == nil {
+			e, err = c.electionOf(asking, known, named.Record)
+		}
+		if err == nil && e == nil {
+			err = election.NoElectionError{Poll: poll}
+		}
+		return err
+	})
+	both.Go(func() (err error) {
+		list, err = c.agendaOf(asking, agendaQuery{roll: pass.RollID(), orOld: true, cell: &pass.Group, known: known})
+		return err
+	})
+	if err := both.Wait(); err != nil {
 		return nil, err
 	}
-	return sheetOf(e, pass)
+	if _, err := c.gather(ctx, known, e, pass, list); err != nil {
+		return nil, err
+	}
+	return c.completeSheet(ctx, e, pass, list, poll)
 }
 
-func sheetOf(e *election.Election, pass client.Pass) (*Sheet, error) {
-	if e.Roll != pass.Roll {
-		return nil, api.Refuse(api.Reason_REASON_INELIGIBLE, "the pass is of roll %d, and %q is of roll %d", pass.RollID(), e.Title, e.Roll)
-	}
-	sheet := &Sheet{e, e.For(pass.Group)}
-	if len(sheet.Contests) == 0 {
-		return nil, api.Refuse(api.Reason_REASON_INELIGIBLE, "%q has no contest for this member's group", e.Title)
-	}
-	if at := slices.IndexFunc(sheet.Contests, isMissing); at >= 0 {
-		return nil, api.Refuse(api.Reason_REASON_TOO_EARLY, "nothing was cast, since the organiser has yet to launch %q", sheet.Contests[at].Title)
-	}
-	return sheet, nil
-}
-
-func isMissing(contest election.Contest) bool { return contest.Job == nil }
-
-// SheetFor returns that of the election which a pass's holder must mean: the one that all their roll's open polls
+// SheetFor returns a member's part of the election that they must mean: the one that all the open polls which admit them
 // are part of. Failing that it gives a [*ChoiceError]. Choice is that of [Client.OpenFor], or nil.
+//
+// Like that, it may be only a guess. Cast its ballots with [Client.SheetConfirmation].
 func (c *Client) SheetFor(ctx context.Context, pass client.Pass, choice *ChoiceError) (*Sheet, error) {
-	if choice == nil || choice.list == nil || choice.list.oldMs != 0 || !c.AreWitnesses(choice.list.from) {
-		unsealed, err := c.UnsealedOf(ctx, pass.RollID())
-		if err != nil {
-			return nil, err
-		}
-		choice = &ChoiceError{Roll: pass.RollID(), Open: begunOrAll(unsealed)}
+	ctx = rpc.ForVoter(ctx, pass.RollID())
+	choice, err := c.orAskAgain(ctx, pass, choice)
+	if err != nil {
+		return nil, err
 	}
 	if len(choice.Open) == 0 || slices.ContainsFunc(choice.Open, func(job *api.Job) bool { return !election.MayBePart(job) }) {
 		return nil, choice
 	}
-	first := choice.Open[0]
-	e, err := c.electionOf(ctx, first)
+	list, first := *choice.list, choice.Open[0]
+	if !list.isOthers { // which spares a round trip, since the first's details only say which of the others' to fetch
+		if err := c.fetchDetails(ctx, choice.known, choice.Open); err != nil {
+			return nil, err
+		}
+	}
+	e, err := c.electionOf(ctx, choice.known, first)
 	if e == nil {
 		return nil, cmp.Or[error](err, choice)
 	}
-	// No answer can be meant for a poll that would not admit it, so the details of the other constituencies are not fetched.
-	own := slices.DeleteFunc(slices.Clone(choice.Open), func(job *api.Job) bool {
-		return e.PlaceOf(job) >= 0 && !slices.ContainsFunc(e.For(pass.Group), func(mine election.Contest) bool { return mine.Place == e.PlaceOf(job) })
-	})
-	switch strangers, err := e.Gather(ctx, c.Client, own); {
-	case err != nil:
+	strangers, err := c.gather(ctx, choice.known, e, pass, list)
+	if err != nil {
 		return nil, err
-	case len(strangers) > 0:
-		return nil, choice
-	case slices.ContainsFunc(e.For(pass.Group), isMissing): // which has closed, or opens later
-		return c.SheetIn(ctx, pass, first.Id)
 	}
-	return sheetOf(e, pass)
+	if slices.ContainsFunc(strangers, func(job *api.Job) bool { return slices.Contains(choice.Open, job) }) {
+		return nil, choice
+	}
+	sheet, err := c.completeSheet(ctx, e, pass, list, first.Id)
+	if err == nil && c.isDoubtful(list) {
+		sheet.guess = guessFrom(list)
+	}
+	return sheet, err
 }
 
-// GuessSheet needs no ledger, and so no details. It takes the open polls that admit a pass for its contests, in the order
-// of their numbers. Their stubs can get tickets, but upload no ballot until the true sheet is found to be [Sheet.Like] it.
-func (c *Client) GuessSheet(ctx context.Context, pass client.Pass, choice *ChoiceError) (*Sheet, error) {
-	if choice == nil {
-		list, err := c.agendaOf(ctx, agendaQuery{roll: pass.RollID(), orOld: true})
-		if err != nil {
+// orAskAgain returns a choice that has its list.
+func (c *Client) orAskAgain(ctx context.Context, pass client.Pass, choice *ChoiceError) (*ChoiceError, error) {
+	if choice != nil && choice.list != nil {
+		return choice, nil
+	}
+	return c.choiceFor(ctx, pass, new(proofs))
+}
+
+// fetchDetails passes over those that are past their retention.
+func (c *Client) fetchDetails(ctx context.Context, known *proofs, jobs []*api.Job) error {
+	return sideBySide(ctx, len(jobs), func(ctx context.Context, i int) error {
+		if _, err := c.detailsOf(ctx, known, jobs[i]); api.ReasonOf(err) != api.Reason_REASON_GONE {
+			return err
+		}
+		return nil
+	})
+}
+
+// gather fills in a member's contests from a list, and returns its polls that are no part of the election.
+// No answer can be meant for a poll that would not admit it, so the details of the other constituencies are not fetched.
+func (c *Client) gather(ctx context.Context, known *proofs, e *election.Election, pass client.Pass, list agenda) (strangers []*api.Job, _ error) {
+	var own []*api.Job
+	mine := e.For(pass.Group)
+	// The closed come last, since a gateway that has lost the ledger may still list one as open.
+	for _, job := range append(list.records(), recordsOf(list.closed)...) {
+		if place := e.PlaceOf(job); place < 0 {
+			strangers = append(strangers, job)
+		} else if slices.ContainsFunc(mine, func(contest election.Contest) bool { return contest.Place == place }) {
+			own = append(own, job)
+		}
+	}
+	if err := c.fetchDetails(ctx, known, own); err != nil {
+		return nil, err
+	}
+	for _, job := range own {
+		fetched, _ := known.details.Load(job.Id)
+		details, _ := fetched.(*api.Details)
+		if isPart, err := e.Add(job, details); err != nil {
+			return nil, err
+		} else if !isPart {
+			strangers = append(strangers, job)
+		}
+	}
+	return strangers, nil
+}
+
+// completeSheet asks the ledger only if the gateways' lists lack one of the member's contests.
+// It has yet to be launched, or has closed and is listed by no gateway, as by none of version 4.0.
+func (c *Client) completeSheet(ctx context.Context, e *election.Election, pass client.Pass, list agenda, poll uint64) (_ *Sheet, err error) {
+	if e.Roll == pass.Roll && slices.ContainsFunc(e.For(pass.Group), isMissing) {
+		if e, err = election.Find(ctx, c.Client, poll); err != nil {
 			return nil, err
 		}
-		choice = &ChoiceError{Open: begunOrAll(list.records())}
 	}
-	sheet := &Sheet{Election: &election.Election{Title: "Your election", Roll: pass.RollID()}}
+	sheet, err := sheetOf(e, pass)
+	if err == nil {
+		sheet.listed = slices.Concat(list.closed, list.polls)
+	}
+	return sheet, err
+}
+
+// GuessSheet is for gateways that lack the details, while the ledger is out. It takes the open polls that admit a pass for its contests,
+// in the order of their numbers. Their stubs can get tickets, but upload no ballot until the true sheet is found to be [Sheet.Like] it.
+func (c *Client) GuessSheet(ctx context.Context, pass client.Pass, choice *ChoiceError) (*Sheet, error) {
+	choice, err := c.orAskAgain(rpc.ForVoter(ctx, pass.RollID()), pass, choice)
+	if err != nil {
+		return nil, err
+	}
+	sheet := &Sheet{Election: &election.Election{Title: "Your election", Roll: pass.RollID()}, listed: choice.list.polls}
 	for _, job := range choice.Open {
-		if election.MayBePart(job) && records.InElectorate(job.Spec(), pass.Group) {
+		if election.MayBePart(job) && !choice.list.isOthers {
 			sheet.Contests = append(sheet.Contests, election.Contest{Title: job.Spec().Title, Job: job})
 		}
 	}
 	return sheet, nil
-}
-
-// Like reports whether two sheets have the same polls, in the same order.
-func (s *Sheet) Like(other *Sheet) bool {
-	return slices.EqualFunc(s.Contests, other.Contests, func(a, b election.Contest) bool { return a.Job.Id == b.Job.Id })
 }
 
 // begunOrAll leaves out the polls that open later, unless there is no other.
@@ -132,42 +188,4 @@ func begunOrAll(unsealed []*api.Job) []*api.Job {
 		return begun
 	}
 	return unsealed
-}
-
-// CheckSheetMeant is [Client.CheckMeant] and [Client.Confirmation] for answers whose first try never learnt which election was open.
-func (c *Client) CheckSheetMeant(ctx context.Context, sheet *Sheet, firstTried time.Time) error {
-	poll := &Poll{Job: sheet.Contests[0].Job}
-	if err := c.CheckMeant(ctx, poll, firstTried); err != nil {
-		return err
-	}
-	rivals, err := c.rivalsOf(ctx, poll)
-	if err == nil {
-		rivals, err = sheet.Election.Gather(ctx, c.Client, rivals)
-	}
-	if len(rivals) > 0 {
-		return &ChoiceError{Roll: sheet.Election.Roll, Open: append([]*api.Job{poll.Job}, rivals...)}
-	}
-	return err
-}
-
-// CheckNoOtherSince is [Client.CheckNoneSince] for a sheet.
-func (c *Client) CheckNoOtherSince(ctx context.Context, sheet *Sheet) error {
-	polls := sheet.Election.Polls()
-	return c.CheckNoneSince(ctx, sheet.Election.Roll, sheet.Contests[0].Job.Id, func(poll uint64) bool { return slices.Contains(polls, poll) })
-}
-
-// Split divides a list that has something for each of the sheet's questions among its contests.
-func Split[T any](sheet *Sheet, answers []T) (byContest [][]T, _ error) {
-	var questions int
-	for _, contest := range sheet.Contests {
-		questions += len(contest.Job.Spec().GetQuestions())
-	}
-	if len(answers) != questions {
-		return nil, fmt.Errorf("%w: your ballot in %q takes an answer for each of its questions, which number %d, and there are %d", ErrInvalidAnswer, sheet.Election.Title, questions, len(answers))
-	}
-	for _, contest := range sheet.Contests {
-		count := len(contest.Job.Spec().Questions)
-		byContest, answers = append(byContest, answers[:count]), answers[count:]
-	}
-	return byContest, nil
 }

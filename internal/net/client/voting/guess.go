@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -22,8 +23,19 @@ type guess struct {
 	fresh *agenda
 	// doubted polls must be proved to have ended, whether they are listed or not.
 	doubted []uint64
-	// cell is the voter's, if that is known.
-	cell *uint32
+}
+
+// isDoubtful reports whether a choice from a list is only a guess.
+func (c *Client) isDoubtful(list agenda) bool { return list.oldMs != 0 || !c.AreWitnesses(list.from) }
+
+func guessFrom(list agenda) *guess {
+	own := time.Now().UnixMilli()
+	theirs := cmp.Or(list.oldMs, own)
+	g := &guess{fromMs: min(own, theirs), toMs: max(own, theirs), doubted: list.doubted}
+	if list.oldMs == 0 {
+		g.fresh = &list
+	}
+	return g
 }
 
 // mayMean reports whether a poll may have been open at the time, whatever has become of it since.
@@ -39,6 +51,7 @@ func (c *Client) Confirmation(poll *Poll) func(context.Context) error {
 		return nil
 	}
 	return func(ctx context.Context) error {
+		ctx = rpc.WithNotice(ctx)
 		rivals, err := c.rivalsOf(ctx, poll)
 		var isContest bool
 		if err == nil && len(rivals) == 0 {
@@ -51,9 +64,11 @@ func (c *Client) Confirmation(poll *Poll) func(context.Context) error {
 	}
 }
 
+func (p *Poll) isOnBallot(id uint64) bool { return id == p.Job.Id || slices.Contains(p.beside, id) }
+
 // rivalsOf returns the other polls that the voter may have meant.
 func (c *Client) rivalsOf(ctx context.Context, poll *Poll) ([]*api.Job, error) {
-	query, list := agendaQuery{roll: poll.Job.RollID(), guessed: poll}, poll.guess.fresh
+	query, list := agendaQuery{roll: poll.Job.RollID(), guessed: poll, cell: poll.cell}, poll.guess.fresh
 	if list == nil {
 		first, err := c.firstAgendaOf(ctx, query)
 		if err != nil {
@@ -66,7 +81,7 @@ func (c *Client) rivalsOf(ctx context.Context, poll *Poll) ([]*api.Job, error) {
 	asking, cancel := context.WithTimeout(ctx, min(grace/2, client.GraveWait))
 	defer cancel()
 	return slices.DeleteFunc(c.withWitness(asking, query, *list).records(), func(job *api.Job) bool {
-		return job.Id == poll.Job.Id || !poll.guess.mayMean(job)
+		return poll.isOnBallot(job.Id) || !poll.guess.mayMean(job)
 	}), ctx.Err()
 }
 
@@ -78,7 +93,7 @@ func rivalsClaimedBy(ctx context.Context, g *client.Gateway, guessed *Poll) (cla
 	// A gateway that has lost the replicas would hold the one call, but its own list says so at once.
 	both, asking := errgroup.WithContext(ctx)
 	both.Go(func() (err error) {
-		seen, err = listedBy(asking, g, guessed.Job.RollID(), false)
+		seen, err = listedBy(asking, g, agendaQuery{roll: guessed.Job.RollID(), cell: guessed.cell})
 		return err
 	})
 	both.Go(func() (err error) {
@@ -103,7 +118,9 @@ func rivalsClaimedBy(ctx context.Context, g *client.Gateway, guessed *Poll) (cla
 	for _, id := range guessed.guess.doubted {
 		claimed.items = append(claimed.items, &agendaItem{Id: id, Stage: api.Stage_STAGE_DECRYPTING})
 	}
-	claimed.items = slices.DeleteFunc(claimed.items, func(item *agendaItem) bool { return item.GetId() == guessed.Job.Id })
+	claimed.items = slices.DeleteFunc(claimed.items, func(item *agendaItem) bool {
+		return guessed.isOnBallot(item.GetId()) || (slices.Contains(seen.others, item.GetId()) && !slices.Contains(guessed.guess.doubted, item.GetId()))
+	})
 	return claimed, nil
 }
 

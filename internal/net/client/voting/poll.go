@@ -46,6 +46,9 @@ type Poll struct {
 	guess *guess
 	// standsAlone says that it is known to be part of no election.
 	standsAlone bool
+	// cell is that of the voter for whom it was chosen, if it was. beside has the other contests of their ballot.
+	cell   *uint32
+	beside []uint64
 }
 
 // Open waits until a poll has its key, and checks the key and the questions

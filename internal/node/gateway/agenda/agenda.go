@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 	Hold = 10 * time.Second
 	// endedOfARoll and endedInAll bound the polls that stay listed after their end. The rules bound the open ones.
 	endedOfARoll, endedInAll = 50, 8192
+	// mostListed is the longest list that a client takes.
+	mostListed = 512
 )
 
 type item = api.GetAgendaResponse_Item
@@ -30,8 +33,10 @@ type item = api.GetAgendaResponse_Item
 type Board struct {
 	mu    sync.Mutex
 	rolls map[uint64]*agenda
-	// ended has the oldest first.
-	ended []place
+	// ended has the oldest first. So has spared, for the contests that outlasted it because their elections were open.
+	ended, spared []place
+	// closed has each contest that has ended before its election.
+	closed map[uint64]Closed
 }
 
 type place struct{ roll, poll uint64 }
@@ -42,28 +47,61 @@ type agenda struct {
 	list    *api.GetAgendaResponse
 	changed chan struct{}
 	waiters int
+	// groupCounts are those of the roll's breakdowns, once a poll has had limits.
+	groupCounts []uint32
 }
 
 // New returns an empty board.
-func New() *Board { return &Board{rolls: map[uint64]*agenda{}} }
+func New() *Board { return &Board{rolls: map[uint64]*agenda{}, closed: map[uint64]Closed{}} }
 
 // Note lists a poll as it is now. It calls latest under its lock, so that an old record cannot overtake a new one.
-func (b *Board) Note(latest func() *api.Job) {
+func (b *Board) Note(latest func() *api.Job) { b.NoteContest(latest, nil) }
+
+// NoteContest is [Board.Note] with the nonce of the poll's election, which is then remembered.
+func (b *Board) NoteContest(latest func() *api.Job, election []byte) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	record := latest()
-	at := place{record.RollID(), record.Id}
+	at, spec := place{record.RollID(), record.Id}, record.Spec()
 	if record.Stage.Final() && at.roll == at.poll {
 		b.put(at, nil)
 		return
 	}
-	isNews := b.put(at, &item{Id: record.Id, Stage: record.Stage, Title: record.Spec().GetTitle(), OpensMs: record.Spec().GetOpensMs(), ClosesMs: record.ClosesMs()})
-	if isNews && record.Stage.Final() {
+	a, listed := b.of(at.roll), (*item)(nil)
+	if i := slices.IndexFunc(a.list.Items, func(it *item) bool { return it.Id == at.poll }); i >= 0 {
+		listed = a.list.Items[i]
+	}
+	if listed.GetStage() > record.Stage { // the follower has forgotten it, and the caller's record is old
+		return
+	}
+	if election == nil {
+		election = listed.GetElection()
+	}
+	limits := spec.GetElectorate().GetLimits()
+	if limits != nil {
+		a.groupCounts = records.Breakdowns(spec.Breakdowns)
+	}
+	isNews := b.put(at, &item{
+		Id: record.Id, Stage: record.Stage, Title: spec.GetTitle(), OpensMs: spec.GetOpensMs(), ClosesMs: record.ClosesMs(), Limits: limits, Election: election,
+	})
+	if isNews && record.Stage.Final() && !listed.GetStage().Final() {
 		b.ended = append(b.ended, at)
 	}
+	b.dropOldest()
+}
+
+func (b *Board) dropOldest() {
 	if len(b.ended) > endedInAll {
-		b.put(b.ended[0], nil)
+		if oldest := b.ended[0]; b.closed[oldest.poll] != (Closed{}) {
+			b.spared = append(b.spared, oldest)
+		} else {
+			b.put(oldest, nil)
+		}
 		b.ended = b.ended[1:]
+	}
+	if len(b.spared) > endedInAll {
+		b.put(b.spared[0], nil)
+		b.spared = b.spared[1:]
 	}
 }
 
@@ -79,6 +117,8 @@ func (b *Board) put(at place, next *item) bool {
 	if bytes.Equal(list.Digest, a.list.Digest) {
 		return false
 	}
+	list.GroupCounts = a.groupCounts
+	b.indexClosed(at.roll, a.list.Items, list.Items)
 	close(a.changed)
 	a.list, a.changed = list, make(chan struct{})
 	return true
@@ -86,15 +126,25 @@ func (b *Board) put(at place, next *item) bool {
 
 func listOf(items []*item) *api.GetAgendaResponse {
 	slices.SortFunc(items, func(a, b *item) int { return cmp.Compare(b.Id, a.Id) })
-	list, hash, ended := new(api.GetAgendaResponse), sha256.New(), 0
+	closes, roomForEnded, roomForContests := lastCloses(items), endedOfARoll, mostListed-endedOfARoll
 	for _, it := range items {
-		if it.Stage.Final() {
-			if ended++; ended > endedOfARoll {
-				continue
-			}
+		if !it.Stage.Final() {
+			roomForContests--
+		}
+	}
+	list, hash := new(api.GetAgendaResponse), sha256.New()
+	for _, it := range items {
+		switch {
+		case !it.Stage.Final():
+		case closes[string(it.Election)] != 0 && roomForContests > 0:
+			roomForContests--
+		case roomForEnded > 0:
+			roomForEnded--
+		default:
+			continue
 		}
 		list.Items = append(list.Items, it)
-		fmt.Fprintln(hash, it.Id, int32(it.Stage), it.ClosesMs) // the rest never changes
+		fmt.Fprintln(hash, it.Id, int32(it.Stage), it.ClosesMs, len(it.Election)) // the rest never changes
 	}
 	list.Digest = hash.Sum(nil)
 	return list
@@ -119,6 +169,27 @@ func (b *Board) IsStanding(roll uint64) bool {
 	defer b.mu.Unlock()
 	a := b.rolls[roll]
 	return a != nil && len(a.list.Items) > 0 && a.list.Items[0].Id != roll
+}
+
+// Items returns a roll's list as it is now. It must not be changed.
+func (b *Board) Items(roll uint64) []*api.GetAgendaResponse_Item {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if a := b.rolls[roll]; a != nil {
+		return a.list.Items
+	}
+	return nil
+}
+
+// NextToClose returns the roll's unsealed poll whose close comes first after some time, or failing that any other. It is zero if there is none.
+func (b *Board) NextToClose(roll uint64, afterMs int64) uint64 {
+	var next *item
+	for _, it := range b.Items(roll) {
+		if it.Stage == api.Stage_STAGE_VOTING && (next == nil || next.ClosesMs <= afterMs || (afterMs < it.ClosesMs && it.ClosesMs < next.ClosesMs)) {
+			next = it
+		}
+	}
+	return next.GetId()
 }
 
 // Await returns a roll's list once it lacks a digest, or after [Hold], or when ctx ends. It must not be changed.

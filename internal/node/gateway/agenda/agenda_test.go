@@ -55,3 +55,26 @@ func TestEndedPollsAreBoundedAndOpenOnesStay(t *testing.T) {
 		t.Errorf("%d rolls are kept, and the first has %v", len(b.rolls), items)
 	}
 }
+
+func TestAnElectionsEndedContestsStayWhileOneIsOpen(t *testing.T) {
+	const contests, last = 256, 257
+	b := New()
+	for id := uint64(last); id > 1; id-- {
+		b.NoteContest(func() *api.Job {
+			return &api.Job{Id: id, Stage: api.Stage_STAGE_VOTING, Requested: &api.Requested{Spec: &api.JobSpec{Version: 3, Roll: 1, ClosesMs: int64(id)}}}
+		}, []byte("nonce"))
+		if id != last {
+			b.note(1, id, api.Stage_STAGE_COMPLETE)
+		}
+	}
+	for roll := range uint64(endedInAll) {
+		b.note(1000+2*roll, 1001+2*roll, api.Stage_STAGE_FAILED)
+	}
+	if items := b.Items(1); len(items) != contests || len(b.ClosedEarly(1)) != contests-1 || b.Closed(2) != (Closed{1, api.Stage_STAGE_COMPLETE}) {
+		t.Errorf("%d contests are listed, and the first is %v", len(items), b.Closed(2))
+	}
+	b.note(1, last, api.Stage_STAGE_DECRYPTING)
+	if items := b.Items(1); len(items) != endedOfARoll+1 || len(b.closed) != 0 {
+		t.Errorf("after its end, %d are listed and %d kept", len(items), len(b.closed))
+	}
+}

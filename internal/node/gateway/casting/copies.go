@@ -15,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
@@ -30,11 +31,13 @@ var (
 type version struct {
 	id    uint64
 	moves int
+	// ended takes the place of moves for a contest that has ended before its election. It is its stage.
+	ended api.Stage
 	era   *era.Era
 }
 
 func (ps *polls) versionOf(record *api.Job) version {
-	return version{record.Id, len(record.Moves), ps.env.Network.Era()}
+	return version{id: record.Id, moves: len(record.Moves), era: ps.env.Network.Era()}
 }
 
 // answer returns what a voter needs to open a poll that takes ballots here, or nil.
@@ -102,7 +105,11 @@ func (ps *polls) latestInEra(v version) *api.GetJobResponse {
 
 // copyOf returns nil if the ledger gives none.
 func (ps *polls) copyOf(ctx context.Context, record *api.Job) *api.GetJobResponse {
-	answer, _ := ps.copies.Get(ctx, ps.versionOf(record), func() (*api.GetJobResponse, int, error) {
+	return ps.copyAs(ctx, ps.versionOf(record), record)
+}
+
+func (ps *polls) copyAs(ctx context.Context, v version, record *api.Job) *api.GetJobResponse {
+	answer, _ := ps.copies.Get(ctx, v, func() (*api.GetJobResponse, int, error) {
 		answer, err := ps.fetchCopy(record)
 		return answer, proto.Size(answer), err
 	})
@@ -110,45 +117,55 @@ func (ps *polls) copyOf(ctx context.Context, record *api.Job) *api.GetJobRespons
 }
 
 // keepCopy returns once the gateway has a copy of a poll as it is now, or needs none. With that it
-// can show the poll and give tickets while the ledger is out. One call at a time does the work.
+// can show the poll and give tickets while the ledger is out.
 func (ps *polls) keepCopy(id uint64) {
-	served := func() *api.Job {
-		if record := ps.env.follower.Known(id); takesBallots(record) && ps.serves(record) {
-			return record
+	var record *api.Job
+	ps.keep(func() (version, bool) {
+		if record = ps.env.follower.Known(id); !takesBallots(record) || !ps.serves(record) {
+			return version{}, false
 		}
-		return nil
-	}
-	record := served()
-	if record == nil {
+		return ps.versionOf(record), true
+	}, func(v version) *api.GetJobResponse { return ps.copyAs(ps.env.ctx, v, record) })
+}
+
+// keep tries to fetch the version that is needed, for as long as that one is. One call at a time does the work.
+func (ps *polls) keep(needed func() (version, bool), fetch func(version) *api.GetJobResponse) {
+	wanted, isNeeded := needed()
+	if !isNeeded {
 		return
 	}
-	wanted := ps.versionOf(record)
 	if _, begun := ps.wanted.LoadOrStore(wanted, nil); begun {
 		return
 	}
 	defer ps.wanted.Delete(wanted)
-	for ; record != nil && ps.versionOf(record) == wanted && ps.copying.Acquire(ps.env.ctx, 1) == nil; record = served() {
-		answer := ps.copyOf(ps.env.ctx, record)
+	for now := wanted; isNeeded && now == wanted && ps.copying.Acquire(ps.env.ctx, 1) == nil; now, isNeeded = needed() {
+		answer := fetch(wanted)
 		if ps.copying.Release(1); answer != nil || sleep.For(ps.env.ctx, ps.env.Retry) != nil {
 			return
 		}
 	}
 }
 
-func (ps *polls) fetchCopy(record *api.Job) (answer *api.GetJobResponse, err error) {
-	ctx, cancel := context.WithTimeout(ps.env.ctx, intake.HeldLife)
+func (ps *polls) fetchCopy(record *api.Job) (*api.GetJobResponse, error) {
+	ledger := ps.env.keepers().Ledger
+	request := &api.GetJobRequest{Id: record.Id, WithProof: true, WithKey: true, AtLeast: max(record.Stage, api.Stage_STAGE_VOTING)}
+	return fromAnyReplica(ps.env, ledger, record.Id, func(ctx context.Context) (*api.GetJobResponse, error) {
+		response, err := ledger.GetJob(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		return ps.provedPart(record, response)
+	})
+}
+
+// fromAnyReplica returns the first answer about a poll that ask finds true. Its context names one replica at a time.
+func fromAnyReplica[T any](e *env, ledger *ledgerclient.Client, poll uint64, ask func(context.Context) (T, error)) (answer T, err error) {
+	ctx, cancel := context.WithTimeout(e.ctx, intake.HeldLife)
 	defer cancel()
-	ledger, request := ps.env.keepers().Ledger, &api.GetJobRequest{Id: record.Id, WithProof: true, WithKey: true, AtLeast: api.Stage_STAGE_VOTING}
-	err = hedge.Run(ctx, hedge.Call[*api.GetJobResponse]{
-		Peers: ledger.Pool.From(record.Id), Health: ledger.Pool.Health, Patience: ps.env.Retry,
-		Ask: func(ctx context.Context, replica int) (*api.GetJobResponse, error) {
-			response, err := ledger.GetJob(hedge.Pin(ctx, replica), request)
-			if err != nil {
-				return nil, err
-			}
-			return ps.provedPart(record, response)
-		},
-		Weigh: func(_ int, proved *api.GetJobResponse, err error) hedge.Verdict {
+	err = hedge.Run(ctx, hedge.Call[T]{
+		Peers: ledger.Pool.From(poll), Health: ledger.Pool.Health, Patience: e.Retry,
+		Ask: func(ctx context.Context, replica int) (T, error) { return ask(hedge.Pin(ctx, replica)) },
+		Weigh: func(_ int, proved T, err error) hedge.Verdict {
 			if answer = proved; err != nil {
 				return hedge.Retry
 			}
@@ -166,7 +183,8 @@ func (ps *polls) provedPart(known *api.Job, response *api.GetJobResponse) (*api.
 		return nil, err
 	case len(record.Leaves) < len(known.Leaves):
 		return nil, errOldRecord
-	case !bytes.Equal(digest[:], known.Keyed.KeyDigest):
+	case len(response.Key) == 0 && record.Final != nil: // it never had one, or that is no longer kept
+	case !bytes.Equal(digest[:], known.Keyed.GetKeyDigest()):
 		return nil, evidence.ErrWrongKey
 	}
 	return &api.GetJobResponse{Job: record, Proof: ps.env.tidyProof(response.Proof), Key: response.Key}, nil

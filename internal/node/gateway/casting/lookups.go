@@ -16,8 +16,9 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
-// A doubt is whether the keepers have held up one poll's look-ups.
+// A doubt is whether the keepers have held up the look-ups of one poll or roll.
 type doubt struct {
+	shard uint32
 	// hold keeps the poll from being cleared meanwhile, if the doubt arose before its close.
 	hold *awaited.Arrival
 	// hindered is the first of them that has failed, or was slow.
@@ -49,16 +50,25 @@ func (d *desk) lookUp(need Need, number uint64) (end func(error)) {
 
 // keepersWereLate reports whether a poll's have left the gateway's own questions unanswered since a look-up began.
 func (d *desk) keepersWereLate(id uint64, l *logbook.LookUp) bool {
-	record := d.env.follower.Known(id)
+	record := d.pollOf(id)
 	return record != nil && d.shard(lineOf(record).Shard).lateMs > l.BeganMs()
 }
 
+// pollOf returns the poll that has some number. For a standing roll's, it returns the one with which its voters have least time.
+func (d *desk) pollOf(number uint64) *api.Job {
+	if record := d.env.follower.Known(number); record != nil {
+		return record
+	}
+	return d.env.follower.Known(d.env.agendas.NextToClose(number, d.nowMs()))
+}
+
 func (d *desk) doubt(id uint64, hindered *logbook.LookUp) {
-	if !takesBallots(d.env.follower.Known(id)) {
+	record := d.pollOf(id)
+	if !takesBallots(record) {
 		return
 	}
 	if d.doubts[id] == nil {
-		d.doubts[id] = &doubt{hold: d.core.Arrive(id, d.nowMs(), 0)}
+		d.doubts[id] = &doubt{shard: lineOf(record).Shard, hold: d.core.Arrive(record.Id, d.nowMs(), 0)}
 		if d.book.MissedSince(id, d.nowMs()-d.env.Retry.Milliseconds()) { // a seal that it could delay warns already
 			d.core.Checked(d.doubts[id].hold)
 		}
@@ -75,8 +85,7 @@ func (d *desk) takeDoubts() (byShard map[uint32]map[uint64]*doubt, nearAClose bo
 	defer d.mu.Unlock()
 	byShard, asked := map[uint32]map[uint64]*doubt{}, d.book.Asked()
 	for id, open := range d.doubts {
-		shard := lineOf(d.env.follower.Known(id)).Shard
-		switch {
+		switch shard := open.shard; {
 		case open.hindered == nil && !asked[id]:
 			d.core.Checked(open.hold)
 		case byShard[shard] == nil:
@@ -97,7 +106,7 @@ func (d *desk) settleDoubts(doubts map[uint64]*doubt, askedMs int64, answered bo
 	asked := d.book.Asked()
 	for id, open := range doubts {
 		if !answered {
-			d.shardOf(id).lateMs = d.nowMs()
+			d.shard(open.shard).lateMs = d.nowMs()
 			d.book.HeldUp(id, askedMs)
 		}
 		for _, each := range []*doubt{open, d.doubts[id]} { // the second has arisen meanwhile
@@ -168,23 +177,23 @@ func (d *desk) miss(id uint64) {
 type Need int
 
 const (
-	// ToOpen is for a poll's record and key.
+	// ToOpen is for all that comes before a first ballot: a roll's list of polls, and their records, keys and details.
 	ToOpen Need = iota
-	// ToChoose is for a roll's list of polls.
-	ToChoose
 	// ToChange is for the ballot that a change replaces.
 	ToChange
 )
 
 // LookUp must surround a question that the gateway cannot answer from memory, and without which a voter may get no ticket.
 func (p *Path) LookUp(need Need, number uint64) (end func(error)) {
-	switch record := p.env.follower.Known(number); {
-	case need == ToChoose && p.polls.agendas.IsStanding(number):
+	switch record, closed := p.env.follower.Known(number), p.env.agendas.Closed(number); {
+	case need == ToOpen && p.env.agendas.IsStanding(number):
+	case need == ToOpen && closed.Roll != 0:
+		number = closed.Roll
 	case record == nil || record.Final != nil || !p.polls.serves(record):
 		return func(error) {}
 	case need == ToOpen: // one who names no poll opens all of the roll's
 		number = record.RollID()
-	case need != ToChange || record.Spec().GetChanges() == 0:
+	case record.Spec().GetChanges() == 0:
 		return func(error) {}
 	}
 	return p.desk.lookUp(need, number)

@@ -45,7 +45,7 @@ func (p *Path) Agenda(ctx context.Context, request *api.GetAgendaRequest) (*api.
 	if !p.polls.discovery().Load() {
 		return nil, errStarting
 	}
-	return p.polls.agendas.Await(ctx, request.Roll, request.UnlessDigest), nil
+	return p.env.agendas.Await(ctx, request.Roll, request.UnlessDigest), nil
 }
 
 // Settings returns the proof of the latest that the gateway has read.
@@ -59,7 +59,10 @@ func (p *Path) Keepers() genesis.Keepers {
 // HasCopy reports whether [Path.OpenPoll] can satisfy every voter without the ledger.
 func (p *Path) HasCopy(id uint64) bool {
 	record := p.env.follower.Known(id)
-	return takesBallots(record) && p.polls.isOfPresentEra(p.polls.latestCopy(record))
+	if takesBallots(record) {
+		return p.polls.isOfPresentEra(p.polls.latestCopy(record))
+	}
+	return p.env.agendas.IsStanding(id) || p.polls.closedCopy(id) != nil
 }
 
 // CheckEra fails if [Path.OpenPoll] gave a copy from before a handover. A voter who knows

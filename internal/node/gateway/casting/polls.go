@@ -16,7 +16,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/net/follow"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
-	"github.com/quorumglass/quorumglass/internal/node/gateway/agenda"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/awaited"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
@@ -40,15 +39,16 @@ const (
 
 // polls knows which polls this gateway serves, and has their keys.
 type polls struct {
-	env      *env
-	copies   *cache.Cache[version, *api.GetJobResponse]
-	checkers *cache.Cache[uint64, *ballot.Poll]
-	agendas  *agenda.Board
-	peers    *peers
-	copying  *semaphore.Weighted
-	rate     *limit.Rate
-	budget   *limit.Budget
-	// wanted has the versions that are being copied.
+	env       *env
+	copies    *cache.Cache[version, *api.GetJobResponse]
+	checkers  *cache.Cache[uint64, *ballot.Poll]
+	details   *keptDetails
+	elections openElections
+	peers     *peers
+	copying   *semaphore.Weighted
+	rate      *limit.Rate
+	budget    *limit.Budget
+	// wanted has the versions that are being copied, and the polls whose details are.
 	wanted sync.Map
 
 	mu sync.Mutex
@@ -72,7 +72,7 @@ type polls struct {
 func newPolls(e *env) *polls {
 	return &polls{
 		env: e, copies: cache.New[version, *api.GetJobResponse](copyBytes), checkers: cache.New[uint64, *ballot.Poll](checkerBytes),
-		copying: semaphore.NewWeighted(mostCopying), agendas: agenda.New(), peers: newPeers(), discovered: new(atomic.Bool),
+		copying: semaphore.NewWeighted(mostCopying), details: newKeptDetails(), peers: newPeers(), discovered: new(atomic.Bool),
 		rate: limit.NewRate(searchesPerSecond, searchesPerSecond), budget: limit.NewBudget(mostSearches, mostSearches),
 		settings: &evidence.Settings{Settings: e.Genesis.Settings}, searches: map[uint64]*search{}, own: map[uint64]int64{}, ownFromMs: awaited.Never,
 		sites: map[uint64]string{}, unwatched: map[uint64]bool{}, droppedMs: map[string]int64{},
@@ -81,7 +81,13 @@ func newPolls(e *env) *polls {
 
 func (ps *polls) trim() {
 	isOpen := ps.env.follower.IsOpen
-	ps.copies.DropUnneeded(follow.Linger, func(v version) bool { return isOpen(v.id) })
+	isOnABallot := func(id uint64) bool { return isOpen(id) || ps.env.agendas.Closed(id).Roll != 0 }
+	ps.copies.DropUnneeded(follow.Linger, func(v version) bool {
+		present, _ := ps.closedVersion(v.id)
+		return isOpen(v.id) || v == present
+	})
+	ps.details.trim(isOnABallot)
+	ps.elections.trim(ps.env.agendas)
 	ps.checkers.DropUnneeded(follow.Linger, isOpen)
 }
 
@@ -175,7 +181,7 @@ func (ps *polls) wantBeats(nowMs int64) bool {
 
 // note takes a poll's record when it is first known, and whenever it has changed.
 func (ps *polls) note(record *api.Job) {
-	ps.agendas.Note(func() *api.Job { return cmp.Or(ps.env.follower.Known(record.Id), record) })
+	ps.env.agendas.Note(func() *api.Job { return cmp.Or(ps.env.follower.Known(record.Id), record) })
 	ps.peers.notePoll(record)
 	if ps.isOwn(record) {
 		ps.mu.Lock()
@@ -193,8 +199,17 @@ func (ps *polls) note(record *api.Job) {
 		ps.ownFromMs = slices.Min(slices.AppendSeq([]int64{awaited.Never}, maps.Values(ps.own)))
 		ps.mu.Unlock()
 	}
-	if takesBallots(record) && ps.serves(record) {
+	if !ps.serves(record) {
+		return
+	}
+	if takesBallots(record) {
 		go ps.keepCopy(record.Id)
+	}
+	if hasDetails(record) {
+		if !hasEnded(record) && ps.details.want(record) {
+			go ps.keepDetails(record)
+		}
+		ps.keepClosedContests(record.RollID())
 	}
 }
 

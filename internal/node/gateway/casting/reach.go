@@ -77,6 +77,7 @@ func (p *Path) discover() {
 		if p.polls.discover(ctx, k, p.desk.open); p.polls.discovery().Load() {
 			p.knowsPolls.Store(true)
 			p.review()
+			p.polls.recallElections(ctx, k)
 		}
 	case <-ctx.Done():
 	}
