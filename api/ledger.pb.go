@@ -1423,7 +1423,8 @@ type ListJobsRequest struct {
 	// If set, only the jobs whose title has this text, in either case. A page may then be empty, and not the last.
 	Title string `protobuf:"bytes,21,opt,name=title,proto3" json:"title,omitempty"`
 	// If set, the list is of this standing roll's polls that have been unsealed at any time since
-	// unsealed_since_ms. It is brief, comes in one page, and goes by no other field.
+	// unsealed_since_ms. It is brief, comes in one page, and goes by no other field. Of over 200 polls
+	// it may give only the ids and stages.
 	Roll            uint64 `protobuf:"varint,22,opt,name=roll,proto3" json:"roll,omitempty"`
 	UnsealedSinceMs int64  `protobuf:"varint,23,opt,name=unsealed_since_ms,json=unsealedSinceMs,proto3" json:"unsealed_since_ms,omitempty"`
 	unknownFields   protoimpl.UnknownFields

@@ -55,7 +55,8 @@ func (s *Service) ListJobs(ctx context.Context, request *api.ListJobsRequest) (*
 	if request.Roll != 0 {
 		return page(ctx, s, func() (*api.ListJobsResponse, error) {
 			return cost.OfScan(ctx, state.MostEndings, func(effort *state.Effort) (*api.ListJobsResponse, error) {
-				return s.state.PollsOfRoll(ctx, request.Roll, request.UnsealedSinceMs, effort)
+				list, err := s.state.PollsOfRoll(ctx, request.Roll, request.UnsealedSinceMs, effort)
+				return readableWhole(list), err
 			})
 		})
 	}
@@ -81,6 +82,16 @@ func readable(list *api.ListJobsResponse) *api.ListJobsResponse {
 	})
 	if count < len(jobs) {
 		list.Jobs, list.Next = jobs[:count], jobs[count].Id+1
+	}
+	return list
+}
+
+// readableWhole is for a list that has only one page. If that is too dense, it leaves just what a voter needs of each poll.
+func readableWhole(list *api.ListJobsResponse) *api.ListJobsResponse {
+	if len(readable(&api.ListJobsResponse{Jobs: list.Jobs}).Jobs) < len(list.Jobs) {
+		for i, job := range list.Jobs {
+			list.Jobs[i] = &api.Job{Id: job.Id, Stage: job.Stage}
+		}
 	}
 	return list
 }

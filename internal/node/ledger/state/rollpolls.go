@@ -17,8 +17,8 @@ const (
 	MostEndings = 1 << 16
 	// endedRollSize is about the memory that one entry of State.endedRolls takes.
 	endedRollSize = 256
-	// mostOfRoll bounds an answer. It is twice the rules' limit on a roll's open polls.
-	mostOfRoll = 512
+	// MostOfRoll bounds an answer. It is twice the rules' limit on a roll's open polls.
+	MostOfRoll = 512
 )
 
 // PollsOfRoll lists in brief, newest first, a standing roll's polls that have been unsealed at any time since sinceMs.
@@ -43,7 +43,7 @@ func (s *State) PollsOfRoll(ctx context.Context, roll uint64, sinceMs int64, eff
 			if endedMs < sinceMs {
 				return errStop
 			}
-			if effort.spent() || len(found) >= mostOfRoll {
+			if effort.spent() || len(found) >= MostOfRoll {
 				list.CompleteSinceMs = endedMs + 1
 				return errStop
 			}
