@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
@@ -99,4 +100,21 @@ func TestAnswersGivenAgainStayOutOfTheNextElection(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARerunGivesTheRestOfABallotTheSameChangeCode(t *testing.T) {
+	inAssembly(t, func(t *testing.T, a assembly) {
+		specs := a.contests(time.Minute, time.Minute)
+		specs[0].Changes, specs[1].Changes = 1, 1
+		polls, home := a.launch(specs), booth{dir: t.TempDir()}
+		// This leaves one contest's ballot in the folder, as does a kill between saving two.
+		first, err := a.vote(booth{dir: home.dir, id: polls[1].ID}, "red")
+		a.must(err)
+		_, err = a.vote(home, "red", "red")
+		a.must(err)
+		code, _ := ballot.ParseChangeCode(first.ChangeCode)
+		_, err = a.vote(booth{dir: t.TempDir(), code: code}, "green", "blue")
+		a.must(err)
+		a.wantCounts(polls, "[0 1 0][0 0 1]")
+	})
 }

@@ -184,6 +184,21 @@ func (b *booth) codePath(data []byte) string {
 	return b.path(fmt.Sprintf("-%.4x.code", voting.BallotDigest(data)))
 }
 
+// keptCode returns that of the folder's first ballot, or zero if it has none.
+func (b *booth) keptCode() (code voting.ChangeCode, _ error) {
+	text, err := os.ReadFile(b.path(".ballot"))
+	if err == nil {
+		text, err = os.ReadFile(b.codePath(text))
+	}
+	if command.IsMisread(err) {
+		return code, err
+	}
+	if kept, err := ballot.ParseChangeCode(string(text)); err == nil {
+		code = kept
+	}
+	return code, nil
+}
+
 // describeChanges adds to a ballot's receipt what its voter must know if it can be replaced. One of an earlier run may have been.
 func (b *booth) describeChanges(ctx context.Context, v *receiptView, data []byte, isEarlier bool) (err error) {
 	if header, err := ballot.PeekHeader(data); err != nil || !header.Changeable() {

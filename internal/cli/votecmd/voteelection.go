@@ -137,15 +137,17 @@ func (b *booth) trueSheet(ctx context.Context, choice *voting.ChoiceError, isLat
 
 // fillIn gives each booth its answers. It casts nothing unless all of them will do.
 func (b *booth) fillIn(ctx context.Context, sheet *voting.Sheet) (booths []*booth, _ error) {
-	code := ballot.NewChangeCode()
 	for i, contest := range sheet.Contests {
 		booths = append(booths, &booth{
 			Session: b.Session, dir: b.dir, client: b.client, pass: b.pass, loginDir: b.loginDir, isTold: b.isTold || i > 0,
-			id: contest.Job.Id, poll: sheet.Opened(contest.Job.Id), contest: &contestPart{code: code, details: contest.Details},
+			id: contest.Job.Id, poll: sheet.Opened(contest.Job.Id), contest: &contestPart{details: contest.Details},
 		})
 		if one := booths[i]; b.isChanging() { // which is held to the run's first try
 			one.code, one.isNamed, one.began, one.firstTried = b.code, true, b.began, time.Now()
 		}
+	}
+	if err := shareCode(booths); err != nil {
+		return nil, err
 	}
 	if len(b.args) == 0 && b.terminal != nil {
 		b.Note("%s", sheetHeading(sheet))
@@ -174,6 +176,22 @@ func (b *booth) fillIn(ctx context.Context, sheet *voting.Sheet) (booths []*boot
 		return nil, command.WithHint(command.UsageError{Err: err}, `nothing was cast; "quorumglass vote --help" says how to answer, and --poll casts one contest alone`)
 	}
 	return booths, nil
+}
+
+// shareCode gives all the booths one change code. If an earlier run has saved a ballot in any of them, it is that ballot's.
+func shareCode(booths []*booth) error {
+	code := ballot.NewChangeCode()
+	for _, one := range slices.Backward(booths) {
+		kept, err := one.keptCode()
+		if err != nil {
+			return command.WithHint(err, "nothing was cast; run the same command again")
+		}
+		code = cmp.Or(kept, code)
+	}
+	for _, one := range booths {
+		one.contest.code = code
+	}
+	return nil
 }
 
 func checkAnswers(contest election.Contest, texts []string) error {
