@@ -95,3 +95,33 @@ func TestBadRequestsInAVotersNameLeaveNoWarning(t *testing.T) {
 		p.sealedCleanly(1, 0, intake.W)
 	})
 }
+
+func TestALinkThatIsReplacedBetweenTheCloseAndTheSealLeavesAWarning(t *testing.T) {
+	replaceATicketHoldersLink(t, prompt, true)
+}
+
+func TestALinkThatIsReplacedBeforeTheCloseLeavesNone(t *testing.T) {
+	replaceATicketHoldersLink(t, -time.Second, false)
+}
+
+func replaceATicketHoldersLink(t *testing.T, replacedAt time.Duration, warns bool) {
+	run(t, bubble.Config{Gateways: 1}, func(r *rig) {
+		organiser, roll := organising.New(r.Client), r.standingRoll()
+		p, present := r.motion(roll, 20*time.Second), must(organiser.GetRoll(r.Context(), roll))
+		passOf := func(serial uint32) client.Pass {
+			return organiser.PassFor(r.Treasury, p.Job, organising.Voter{Serial: serial, Weight: 1})
+		}
+		must(p.VoteWith(passOf(0), voting.Answer{0}))
+		data := must(p.Make(passOf(1), []voting.Answer{{1}})).Data
+		p.at(replacedAt - time.Second)
+		ticket := r.stub(0, data).room()
+		p.at(replacedAt)
+		must(organiser.ChangeRoll(r.Context(), r.Treasury, r.Treasury, present, func(*organising.VoterRoll) (*api.ChangeRoll, error) {
+			return &api.ChangeRoll{Generations: []*api.Generation{{Serial: 1, Generation: 1}}}, nil
+		}))
+		r.cast(0, data, ticket).refused(api.Reason_REASON_REVOKED)
+		if sealed := r.AwaitStage(p.ID, api.Stage_STAGE_DECRYPTING).Sealed; sealed.Warns() != warns {
+			r.t.Errorf("with the link replaced at %v, the seal is %v", replacedAt, sealed)
+		}
+	})
+}
