@@ -172,7 +172,7 @@ func (n *Network) send(ctx context.Context, o order) (receipt []byte, err error)
 		replaced, err = n.isReplaced(ctx, proof)
 	}
 	if err == nil && isRepeat && o.Poll == 0 {
-		err = n.voter.CheckNoneSince(ctx, pass.RollID(), proof.GetJob(), nil)
+		err = n.voter.CheckNoneSince(ctx, pass, proof.GetJob(), nil)
 	}
 	movedOn, hasMovedOn := errors.AsType[*MovedOnError](err)
 	_, wasMisguessed := errors.AsType[*voting.ChoiceError](err)

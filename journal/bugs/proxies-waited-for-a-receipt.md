@@ -6,8 +6,8 @@
 
 **Cause.** `castHeld` ran each vote to its end before it began the next.
 
-**Fix.** Each vote has its own goroutine, and the next is asked for as soon as its ballots are on their way. What it then has to say is held back, so that no receipt lands in the middle of a question. The receipts follow at the end, each under its giver. The page already sent them side by side.
+**Fix.** Each vote has its own goroutine, and the next is asked for as soon as its ballots are on their way. What it then has to say is held back, so that no receipt lands in the middle of a question. The receipts follow at the end, each under its giver. A member for whom no listed poll is open would wait for the ledger, in case the list is old. A holder is told so at once instead, since the next giver may have one. The page already sent them side by side.
 
 **Cost.** A refusal of the first vote is shown only after the last has been answered.
 
-**Test.** `TestAHoldersProxiesAreSentBeforeAnyReceipt`
+**Tests.** `TestAHoldersProxiesAreSentBeforeAnyReceipt`, `TestAHolderWithNoContestOfTheirOwnWaitsForNoLedger`

@@ -30,4 +30,4 @@
 **Left.** Beside gateways of 4.0, the clients still need the ledger for details and closed contests. A contest that ends, or is still making its key, in the moment before an outage is not in memory: its members wait, and the result warns.
 A lab run of 4.0 lost 14 voters unwarned whose first try came 0.2 s before the close or later. That was not reproduced. A gateway cannot know of a voter who has sent nothing.
 
-**Tests.** `TestAMemberFetchesOnlyTheirOwnContests`, `TestNoWayToVoteInAnElectionNeedsTheLedgerBeforeItsStubs`, `TestATerminalShowsDescriptionsWithNoLedger`, `TestAnElectionOnAnOldListGetsNoAnswersThatMayBeAnothers`, `TestAnyLookUpOfAVoterThatTheLedgerFailsWarnsAndNoOtherDoes`, `TestBadRequestsInAVotersNameLeaveNoWarning`
+**Tests.** `TestAMemberFetchesOnlyTheirOwnContests`, `TestNoWayToVoteInAnElectionNeedsTheLedgerBeforeItsStubs`, `TestATerminalShowsDescriptionsWithNoLedger`, `TestABallotOfContestsGetsItsTicketsWithNoLedger`, `TestAnElectionOnAnOldListGetsNoAnswersThatMayBeAnothers`, `TestAnyLookUpOfAVoterThatTheLedgerFailsWarnsAndNoOtherDoes`, `TestBadRequestsInAVotersNameLeaveNoWarning`

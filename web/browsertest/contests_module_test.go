@@ -27,12 +27,15 @@ func TestTheModuleFindsAndCastsAMembersContests(t *testing.T) {
 	must(t, err)
 	twice.awaitListed(second)
 	idle := n.unite(t, 2, 0).move("Adjourn")
+	shortened := n.unite(t, 2, 0).launch()
+	must(t, organising.New(n.client).Cancel(t.Context(), n.Treasury, shortened.polls[board].Job.Id))
 	setup, err := json.Marshal(map[string]any{
 		"gateways": n.GatewayURLs(), "genesis": string(n.Genesis.Marshal()),
 		"passes": map[string]string{"north": u.passOf(0, 0).Text(), "south": u.passOf(1, 1).Text()},
 		"polls":  polls, "lookalike": u.move("Seat for Region 0").Job.Id,
 		"twice": map[string]string{"pass": twice.passOf(0, 0).Text()}, "unlaunched": second.Job.Id,
-		"idle": organising.New(n.client).PassFor(n.Treasury, idle.Job, organising.Voter{Weight: 1}).Text(),
+		"shortened": shortened.passOf(0, 0).Text(),
+		"idle":      organising.New(n.client).PassFor(n.Treasury, idle.Job, organising.Voter{Weight: 1}).Text(),
 	})
 	must(t, err)
 

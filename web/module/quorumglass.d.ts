@@ -86,7 +86,7 @@ export interface Election {
   /** Just those that admit the member, in the ballot's order. */
   readonly contests: Contest[];
   /**
-   * Poll.makeBallot for each contest. Give null for one to leave out, such as one that has closed. One code serves them all.
+   * Poll.makeBallot for each contest. Give null for one to leave out, such as one that has closed. One that was cancelled is left out anyway. One code serves them all.
    * It makes none unless it can make all, and the reason is TooEarly if one has no poll.
    */
   makeBallots(answers: (Answer[] | null)[], change?: { code?: string; replaces?: (string | undefined)[] }): Promise<(Ballot | null)[]>;

@@ -31,6 +31,24 @@ func typing(lines ...string) *bufio.Reader {
 	return bufio.NewReader(strings.NewReader(strings.Join(lines, "\n") + "\n"))
 }
 
+// convene makes a roll by regions. Its first member is of the first.
+func convene(t *testing.T, n *bubble.Network, regions int) assembly {
+	a, region := assembly{Network: n, t: t, login: t.TempDir()}, &api.Breakdown{Name: "region"}
+	for i := range regions {
+		region.Groups = append(region.Groups, fmt.Sprint("Region ", i))
+	}
+	id, err := organising.New(n.Client).MakeRoll(n.Context(), n.Treasury, &api.MakeRoll{Registrar: keyfile.Public(n.Treasury), Size: 10, Breakdowns: []*api.Breakdown{region}})
+	a.must(err)
+	a.roll, err = organising.New(n.Client).GetRoll(n.Context(), id)
+	a.must(err)
+	time.Sleep(5 * time.Second) // a new network takes no contest until its operators have told their version
+	return a
+}
+
+func ofRegion(region int) *api.Electorate {
+	return &api.Electorate{Size: 10, Limits: []*api.Electorate_Limit{{Groups: []uint32{uint32(region)}}}}
+}
+
 // contests drafts some for the whole roll, which close after the times given.
 func (a assembly) contests(closesIn ...time.Duration) (specs []*api.JobSpec) {
 	for place, lasts := range closesIn {
@@ -102,18 +120,10 @@ func (a assembly) atVersion40(detailsCome time.Time) *voting.Client {
 func TestAMemberFetchesOnlyTheirOwnContests(t *testing.T) {
 	const regions = 24
 	bubble.Run(t, bubble.Config{Gateways: 2}, func(t *testing.T, n *bubble.Network) {
-		a, region := assembly{Network: n, t: t, login: t.TempDir()}, &api.Breakdown{Name: "region"}
-		for i := range regions {
-			region.Groups = append(region.Groups, fmt.Sprint("Region ", i))
-		}
-		id, err := organising.New(n.Client).MakeRoll(n.Context(), n.Treasury, &api.MakeRoll{Registrar: keyfile.Public(n.Treasury), Size: 10, Breakdowns: []*api.Breakdown{region}})
-		a.must(err)
-		a.roll, err = organising.New(n.Client).GetRoll(n.Context(), id)
-		a.must(err)
-		time.Sleep(5 * time.Second) // a new network takes no contest until its operators have told their version
+		a := convene(t, n, regions)
 		specs := a.contests(slices.Repeat([]time.Duration{40 * time.Second}, 1+regions)...)
 		for i, spec := range specs[1:] {
-			spec.Electorate = &api.Electorate{Size: 10, Limits: []*api.Electorate_Limit{{Groups: []uint32{uint32(i)}}}}
+			spec.Electorate = ofRegion(i)
 		}
 		polls := a.launch(specs)
 		var fetches atomic.Int64
@@ -124,7 +134,7 @@ func TestAMemberFetchesOnlyTheirOwnContests(t *testing.T) {
 			return link.RoundTrip(request)
 		})
 		time.Sleep(time.Until(polls[0].Closes) - 2*time.Second)
-		_, err = a.vote(booth{dir: t.TempDir(), client: voter}, "red", "green")
+		_, err := a.vote(booth{dir: t.TempDir(), client: voter}, "red", "green")
 		a.must(err)
 		if fetches.Load() > 6 {
 			t.Errorf("it fetched %d records and details for two contests", fetches.Load())
@@ -203,12 +213,8 @@ func TestGatewaysThatLackTheDetailsStillGiveAnElectionsTickets(t *testing.T) {
 
 func TestAnElectionOnAnOldListGetsNoAnswersThatMayBeAnothers(t *testing.T) {
 	bubble.Run(t, bubble.Config{Gateways: 2}, func(t *testing.T, n *bubble.Network) {
-		a := assembly{Network: n, t: t, login: t.TempDir()}
-		id, err := organising.New(n.Client).MakeRoll(n.Context(), n.Treasury, &api.MakeRoll{Registrar: keyfile.Public(n.Treasury), Size: 10})
-		a.must(err)
-		a.roll, err = organising.New(n.Client).GetRoll(n.Context(), id)
-		a.must(err)
-		first := a.elect(time.Hour, 0, 1)
+		a := convene(t, n, 2)
+		first := a.launch(a.contests(time.Hour, time.Hour))
 		voter := a.clientBehind(func(link http.RoundTripper, request *http.Request) (*http.Response, error) {
 			if !strings.HasPrefix(request.URL.String(), n.Genesis.Gateways[0].URL) {
 				return nil, io.ErrClosedPipe
@@ -217,7 +223,7 @@ func TestAnElectionOnAnOldListGetsNoAnswersThatMayBeAnothers(t *testing.T) {
 		})
 		time.Sleep(time.Second)
 		n.Gateways[0].Host.Shun(n.Replicas[0].Host)
-		a.elect(time.Hour, 0, 1)
+		a.launch(a.contests(time.Hour, time.Hour))
 		time.AfterFunc(8*time.Second, func() { n.Gateways[0].Host.Shun() })
 		if _, err := a.voteFor(time.Minute, booth{dir: t.TempDir(), client: voter}, "red", "green"); !command.Is[*voting.ChoiceError](err) {
 			t.Errorf("got %v; want a choice", err)
@@ -251,6 +257,27 @@ func TestAHoldersProxiesAreSentBeforeAnyReceipt(t *testing.T) {
 		if parts := strings.Split(receipts, "Proxy for "); len(parts) != 3 || !strings.Contains(parts[1], "serial-1.") || !strings.Contains(parts[2], "serial-2.") {
 			t.Errorf("the receipts are not each under their giver:\n%s", said.String())
 		}
+	})
+}
+
+func TestAHolderWithNoContestOfTheirOwnWaitsForNoLedger(t *testing.T) {
+	bubble.Run(t, bubble.Config{}, func(t *testing.T, n *bubble.Network) {
+		a := convene(t, n, 2)
+		specs := a.contests(20 * time.Second)
+		specs[0].Electorate = ofRegion(1)
+		polls := a.launch(specs)
+		passOf := func(serial uint32) ballot.Pass {
+			return ballot.DerivePass(a.Treasury, a.Genesis.ID(), ballot.Terms{Roll: a.roll.Id, Serial: serial, Group: serial, Weight: 1})
+		}
+		holder := booth{
+			Session: &command.Session{Timeout: time.Minute, Out: io.Discard, Notes: io.Discard}, client: voting.New(a.NewClient()), dir: t.TempDir(),
+			pass: passOf(0), held: []organising.Proxy{{Pass: passOf(1)}}, terminal: typing("green"),
+		}
+		a.cutOffAcross(polls[0], 3*time.Second)
+		if err := holder.castHeld(a.Context()); err == nil || !strings.HasPrefix(err.Error(), "Your own vote") {
+			t.Errorf("got %v; want only their own vote refused", err)
+		}
+		a.wantCounts(polls, "[0 1 0]")
 	})
 }
 

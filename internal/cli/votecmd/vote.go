@@ -97,9 +97,10 @@ command again: it sends that same ballot, and gets the same receipt. So it does 
 no answers. Other answers are refused. Once you have the receipt and have logged out,
 nothing that is saved shows your answers, so give none to see the receipt again.
 
-A standing roll's link serves all its polls. If several are open, name one with --poll.
+A standing roll's link serves all its polls. If several are open to you, name one with --poll.
 In an election, give the answers of all your contests in the ballot's order, and they
-are cast or changed together. With --poll, you vote or change in that contest alone.
+are cast or changed together. One that was cancelled needs none. With --poll, you vote
+or change in that contest alone.
 
 A link that holds proxies casts your own vote, or with --for a giver's. With no
 answers, it goes through them all in turn.

@@ -254,7 +254,7 @@ func (b *booth) conclude(ctx context.Context, sheet *voting.Sheet, booths []*boo
 	if b.carriesOn && b.isCasting() {
 		asking, cancel := b.Limit(ctx)
 		defer cancel()
-		if movedOn = b.client.CheckNoOtherSince(asking, sheet); movedOn != nil && !command.Is[*voting.MovedOnError](movedOn) {
+		if movedOn = b.client.CheckNoneSince(asking, b.pass, booths[0].id, sheet.Has); movedOn != nil && !command.Is[*voting.MovedOnError](movedOn) {
 			return command.WithHint(movedOn, "a later poll may be open; run the same command again")
 		}
 	}

@@ -184,7 +184,7 @@ func (b *booth) movedOn(ctx context.Context) (*voting.MovedOnError, error) {
 	}
 	ctx, cancel := b.Limit(ctx)
 	defer cancel()
-	err := b.client.CheckNoneSince(ctx, b.pass.RollID(), b.id, func(poll uint64) bool {
+	err := b.client.CheckNoneSince(ctx, b.pass, b.id, func(poll uint64) bool {
 		return (&booth{dir: b.dir, pass: b.pass, id: poll}).hasBallot()
 	})
 	if movedOn, ok := errors.AsType[*voting.MovedOnError](err); ok {

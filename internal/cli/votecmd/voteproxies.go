@@ -105,7 +105,7 @@ type heldVote struct {
 func (b *booth) beginHeld(ctx context.Context, whose string, pass client.Pass) *heldVote {
 	one := *b
 	one.Session, one.heldBack = holdingBack(*b.Session)
-	one.pass, one.isTold = pass, true
+	one.pass, one.client, one.isTold = pass, b.client.ForHolder(), true
 	vote := &heldVote{whose: whose, output: one.heldBack, ended: make(chan struct{})}
 	go func() {
 		defer close(vote.ended)

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { connect, newChangeCode } from "quorumglass";
 
-const { gateways, genesis, passes, polls, lookalike, unlaunched, twice, idle } = JSON.parse(process.env.SETUP);
+const { gateways, genesis, passes, polls, lookalike, unlaunched, twice, idle, shortened } = JSON.parse(process.env.SETUP);
 const [president, board, north, south] = polls;
 const answers = [[[1]], [[1, 2, 3]], [[0]]];
 const idsOf = ({ contests }) => contests.map(({ poll }) => poll?.id);
@@ -73,4 +73,12 @@ test("it says when there is no election, or two, or a contest has yet to come", 
   await assert.rejects(network.election(passes.north, { poll: lookalike }), { reason: "NotFound", message: /not part of an election/ });
   await assert.rejects(network.election(twice.pass), { reason: "NotFound", message: /several elections/ });
   assert.deepEqual(idsOf(await network.election(twice.pass, { poll: unlaunched })), [unlaunched, undefined, undefined]);
+});
+
+test("an answer for a cancelled contest keeps none of the others from being made", async () => {
+  const network = await connect({ gateways, genesis });
+  let election;
+  do election = await network.election(shortened);
+  while (election.contests[1].poll.stage !== "Failed"); // a gateway reads of that a moment later
+  assert.deepEqual((await election.makeBallots(answers)).map(Boolean), [true, false, true]);
 });

@@ -75,7 +75,7 @@ export class Election {
     if (missing) throw new Refusal("TooEarly", `no gateway shows the contest "${missing.title}", which may not have been launched yet`);
     return Promise.all(this.contests.map(async ({ poll, title }, i) => {
       try {
-        return poll && answers[i] ? await poll.makeBallot(this.#pass, answers[i], { code, replaces: replaces[i] }) : null;
+        return poll && answers[i] && poll.failure !== "Cancelled" ? await poll.makeBallot(this.#pass, answers[i], { code, replaces: replaces[i] }) : null;
       } catch (error) {
         throw error instanceof Refusal ? Object.assign(error, { message: `${error.message}, in "${title}"` }) : error;
       }

@@ -86,6 +86,12 @@ func (c *Client) OpenFor(ctx context.Context, pass client.Pass) (*Poll, error) {
 func (c *Client) choiceFor(ctx context.Context, pass client.Pass, known *proofs) (*ChoiceError, error) {
 	query := agendaQuery{roll: pass.RollID(), orOld: true, cell: &pass.Group, known: known}
 	list, err := c.agendaOf(ctx, query)
+	if err == nil && len(list.polls) == 0 && list.hasOthers && c.hasOtherVotes {
+		if c.isDoubtful(list) {
+			return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "no open poll of roll %d seems to admit this member, but the list may lack one", query.roll)
+		}
+		return nil, api.Refuse(api.Reason_REASON_INELIGIBLE, "no open poll of roll %d admits this member", query.roll)
+	}
 	if err == nil && len(list.polls) == 0 { // so there is no ticket to hurry for
 		if query.orOld = false; list.oldMs != 0 {
 			list, err = c.agendaOf(ctx, query)
@@ -164,17 +170,13 @@ func (c *Client) CheckMeant(ctx context.Context, poll *Poll, firstTried time.Tim
 	return nil
 }
 
-// CheckNoneSince is for a vote that names no poll, and repeats one that is counted. It gives a [*MovedOnError] if a later poll is open,
+// CheckNoneSince is for a vote that names no poll, and repeats one that is counted. It gives a [*MovedOnError] if a later poll is open to the pass,
 // unless the caller knows that the voter has answered that one.
-func (c *Client) CheckNoneSince(ctx context.Context, roll, counted uint64, isAnswered func(poll uint64) bool) error {
-	return c.checkNoneSince(ctx, agendaQuery{roll: roll}, counted, isAnswered)
-}
-
-func (c *Client) checkNoneSince(ctx context.Context, query agendaQuery, counted uint64, isAnswered func(poll uint64) bool) error {
-	if query.roll == counted {
+func (c *Client) CheckNoneSince(ctx context.Context, pass client.Pass, counted uint64, isAnswered func(poll uint64) bool) error {
+	if pass.RollID() == counted {
 		return nil
 	}
-	unsealed, err := c.unsealed(ctx, query)
+	unsealed, err := c.unsealed(ctx, agendaQuery{roll: pass.RollID(), cell: &pass.Group})
 	for _, job := range unsealed {
 		if job.Id != counted && (isAnswered == nil || !isAnswered(job.Id)) && !opensLater(job) {
 			return &MovedOnError{job, counted}
