@@ -40,7 +40,7 @@ So the forecast draws five turnouts at each of 50, 25 and 10%, and names the gro
 
 Go checks each dealing's proof before it opens the lock. The module has no verifier of dealings, and the second verifier must stay apart from it, so it takes the dealings that the keepers' log names.
 It sends nothing unless the whole slice opens within its bounds. What is given up: keepers who logged false dealings could learn the lock's key, which serves that one poll, when its organiser releases the result anyway.
-After a reset, one signed request could make a second poll with the same lock, and such keepers could then pass off one poll's slice as the other's.
+After a reset, one signed request could make a second poll with the same lock, and such keepers could then pass off one poll's slice as the other's. [Version 4.1 checks the proofs](bugs/module-opened-a-lock-from-unproved-dealings.md).
 
 ## Times
 

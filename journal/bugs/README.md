@@ -56,6 +56,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Audits of paper passed vacant numbers, faulted an honest contest, and differed](audits-of-paper-were-too-lax-and-too-strict.md)
 - [A certificate hid that the meeting had no quorum](certificate-hid-a-lack-of-quorum.md)
 - [The weight cast was called the organiser's count](weight-cast-called-the-organisers-count.md)
+- [The module opened a lock from dealings whose proofs it had not checked](module-opened-a-lock-from-unproved-dealings.md)
 - [A lost keys folder was written again with no warning](lost-keys-folder-mended-in-silence.md)
 - [A snapshot that nobody declares is not counted as a lost disk](undeclared-snapshot.md)
 - [Voters who came in a handover's pause got no ticket](handover-stops-tickets.md)

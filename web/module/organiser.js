@@ -22,13 +22,12 @@ import { endOf, openPollsOf, pollsOf, statusOf, watch } from "./organising/progr
 import { RollBook, unfinished } from "./organising/rollbook.js";
 import { createInLine, quoteInLine } from "./organising/line.js";
 import { blankLock, lockKeyOf } from "./organising/lock.js";
-import { lockNetworkOf, ownReleaseFrom, release } from "./organising/release.js";
+import { lockNetworkOf, ownResult, release } from "./organising/release.js";
 import { minBallotsOf, showsWeights, spareOf } from "./organising/room.js";
 import { StandingRoll } from "./organising/standing.js";
 import { cellOf, checkCrowds, hasWeights } from "./organising/voters.js";
 import { Writer } from "./organising/writer.js";
 import { checked, Refusal } from "./refusal.js";
-import { readResult } from "./result.js";
 import { weighingOf } from "./weighing.js";
 
 export { compareMembers, placeOf };
@@ -211,14 +210,7 @@ class Organiser {
 
   async wait(id, options) {
     await endOf(this.#writer, id, options);
-    let isPrivate;
-    const findRelease = async (call, evidence, record) => {
-      const own = await ownReleaseFrom(call, evidence, record, this.#secret);
-      isPrivate = own.isPrivate;
-      return own.release;
-    };
-    const result = await readResult((ask) => this.#writer.read(ask, options), this.#network.evidence, id, options?.signal, findRelease);
-    return { ...result, ...(isPrivate && { locked: true }) };
+    return ownResult(this.#writer, id, this.#secret, options);
   }
 
   release(id, options) {

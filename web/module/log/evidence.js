@@ -84,7 +84,14 @@ export class Evidence {
 
   /** Returns what a prover needs of a poll that has a key, having checked its digests. */
   setting(record, encodedKey) {
-    const { requested: { spec, digest }, drawn, keyed } = record;
+    const [job, key] = [this.job(record), fromBase64(encodedKey)];
+    if (!equal(keyDigest(key), fromBase64(record.keyed.keyDigest))) throw new Error(`this is not the key of poll ${record.id}`);
+    return { job, key };
+  }
+
+  /** Returns the job of a poll that has a committee, having checked its digest. */
+  job(record) {
+    const { requested: { spec, digest }, drawn } = record;
     const job = {
       version: spec.version === 4 ? 3 : (spec.version ?? 2), // 4 differs only in what it may ask
       profile: this.genesis.profile,
@@ -98,10 +105,8 @@ export class Evidence {
       questions: questionsOf(spec).map(shapeOf),
       ...(spec.version && termsOfJob(record.id, spec)),
     };
-    const key = fromBase64(encodedKey);
     if (!equal(jobDigest(job), fromBase64(drawn.jobDigest))) throw new Error(`poll ${record.id} does not match its digest`);
-    if (!equal(keyDigest(key), fromBase64(keyed.keyDigest))) throw new Error(`this is not the key of poll ${record.id}`);
-    return { job, key };
+    return job;
   }
 
   /** Whether an answer to GetFates proves that a pass was revoked before its poll's seal. With no generation, that must hold for all of its serial's. */

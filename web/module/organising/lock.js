@@ -10,12 +10,10 @@ import { countersOf, powersIn, profiles } from "../prover/slots.js";
 import { drawFrom, expand } from "../prover/stream.js";
 import { groupNamesOf, questionsOf } from "../records.js";
 import { Refusal } from "../refusal.js";
+import { packedSize } from "./proofcheck.js";
 
 /** @typedef {{id: string, profile: string}} Network its id is in hex */
 /** @typedef {{nonce: Uint8Array, expiresMs: number | string}} Request the write that asks for the poll */
-
-/** @param {number} elements */
-const packedSize = (elements) => Math.ceil((51 * elements) / 8);
 
 /** @param {Network} network */
 const degreeOf = ({ profile }) => profiles[/** @type {keyof typeof profiles} */ (profile)].degree;
@@ -95,7 +93,7 @@ class Radix {
 }
 
 /** The lengths of a poll's slices, and K, the most slots that it can decrypt. @type {(network: Network, spec: any) => Record<string, any>} */
-function layoutOf(network, spec) {
+export function layoutOf(network, spec) {
   const { version, threshold: t, maxVoters: maxBallots, maxWeight, usedBreakdowns: uses } = spec;
   const job = { version, profile: network.profile, threshold: t, maxBallots, maxWeight, uses, groups: 0, questions: questionsOf(spec).map(shapeOf) };
   const counted = sum(countersOf(job).map((/** @type {{slots: bigint}} */ { slots }) => Number(slots)));
@@ -114,8 +112,8 @@ function summedSlice({ t, degree, plane, planes, lines }, members, dealings) {
 }
 
 /**
- * Returns a complete poll's release: r, and then the pad. The dealings must be the t that its proved record names.
- * Their proofs are not checked, since the keepers did that. But r goes nowhere unless it opens the whole slice.
+ * Returns a complete poll's release: r, and then the pad. The dealings must be the t that its proved record names,
+ * and their proofs must have been checked. Even so, r goes nowhere unless it opens the whole slice.
  * @type {(network: Network, secret: Uint8Array, request: Request, spec: any, dealings: Uint8Array[]) => Uint8Array}
  */
 export function releaseOf(network, secret, request, spec, dealings) {
