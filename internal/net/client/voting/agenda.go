@@ -56,8 +56,9 @@ type agenda struct {
 	closed []client.ProvenJob
 	// hasContest is a gateway's word that one of the polls is part of an election.
 	hasContest bool
-	// hasOthers says that polls were left out for not admitting the cell. isOthers says that they were not, since there was no other.
-	hasOthers, isOthers bool
+	// forOthers counts the unsealed polls that were left out for not admitting the cell. isOthers says that they were not, since there was no other.
+	forOthers int
+	isOthers  bool
 }
 
 func (a agenda) has(id uint64) bool {
@@ -80,7 +81,7 @@ func (a agenda) join(b agenda) agenda {
 	if a.isOld() == b.isOld() {
 		return agenda{
 			polls: slices.Concat(a.polls, b.polls), from: slices.Concat(a.from, b.from), oldMs: max(a.oldMs, b.oldMs), doubted: slices.Concat(a.doubted, b.doubted),
-			closed: slices.Concat(a.closed, b.closed), hasContest: a.hasContest || b.hasContest, hasOthers: a.hasOthers || b.hasOthers,
+			closed: slices.Concat(a.closed, b.closed), hasContest: a.hasContest || b.hasContest, forOthers: max(a.forOthers, b.forOthers),
 		}
 	}
 	fresh, old := a, b
@@ -151,9 +152,9 @@ type claim struct {
 	from  *client.Gateway
 	items []*agendaItem
 	oldMs int64
-	// others has the polls that were left out for not admitting the cell. hasOthers says that one of them is unsealed.
+	// others has the polls that were left out for not admitting the cell. forOthers counts those of them that are unsealed.
 	others    []uint64
-	hasOthers bool
+	forOthers int
 }
 
 func claimOf(ctx context.Context, g *client.Gateway, query agendaQuery) (claim, error) {
@@ -184,10 +185,12 @@ func listedBy(ctx context.Context, g *client.Gateway, query agendaQuery) (claim,
 		claimed.oldMs = max(list.TimeMs, 1)
 	}
 	for _, item := range list.Items {
-		if shutsOut(list, item, query.cell) {
-			claimed.others, claimed.hasOthers = append(claimed.others, item.GetId()), claimed.hasOthers || !hasClosed(item)
-		} else {
+		if !shutsOut(list, item, query.cell) {
 			claimed.items = append(claimed.items, item)
+			continue
+		}
+		if claimed.others = append(claimed.others, item.GetId()); !hasClosed(item) {
+			claimed.forOthers++
 		}
 	}
 	return claimed, nil

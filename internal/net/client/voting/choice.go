@@ -45,6 +45,9 @@ func (e *ChoiceError) Error() string {
 	for _, job := range e.Open {
 		names = append(names, fmt.Sprintf("%d, %q", job.Id, job.Spec().GetTitle()))
 	}
+	if e.list != nil && e.list.forOthers > 0 {
+		return fmt.Sprintf("roll %d has %d open polls, of which these admit this member: %s", e.Roll, len(e.Open)+e.list.forOthers, strings.Join(names, "; "))
+	}
 	return fmt.Sprintf("roll %d has %d open polls: %s", e.Roll, len(e.Open), strings.Join(names, "; "))
 }
 
@@ -86,7 +89,7 @@ func (c *Client) OpenFor(ctx context.Context, pass client.Pass) (*Poll, error) {
 func (c *Client) choiceFor(ctx context.Context, pass client.Pass, known *proofs) (*ChoiceError, error) {
 	query := agendaQuery{roll: pass.RollID(), orOld: true, cell: &pass.Group, known: known}
 	list, err := c.agendaOf(ctx, query)
-	if err == nil && len(list.polls) == 0 && list.hasOthers && c.hasOtherVotes {
+	if err == nil && len(list.polls) == 0 && list.forOthers > 0 && c.hasOtherVotes {
 		if c.isDoubtful(list) {
 			return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "no open poll of roll %d seems to admit this member, but the list may lack one", query.roll)
 		}
@@ -100,7 +103,7 @@ func (c *Client) choiceFor(ctx context.Context, pass client.Pass, known *proofs)
 			list = c.withWitness(ctx, query, list)
 		}
 	}
-	if err == nil && len(list.polls) == 0 && list.hasOthers {
+	if err == nil && len(list.polls) == 0 && list.forOthers > 0 {
 		query.cell = nil
 		list, err = c.agendaOf(ctx, query)
 		list.isOthers = true

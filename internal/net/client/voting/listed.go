@@ -60,14 +60,14 @@ func (c *Client) proveClaim(ctx context.Context, query agendaQuery, claimed clai
 	if err != nil {
 		return agenda{}, err
 	}
-	shown := agenda{oldMs: claimed.oldMs, from: []*client.Gateway{claimed.from}, hasOthers: claimed.hasOthers}
+	shown := agenda{oldMs: claimed.oldMs, from: []*client.Gateway{claimed.from}, forOthers: claimed.forOthers}
 	for i, job := range jobs {
 		switch item := claimed.items[i]; {
 		case job.Record.RollID() != query.roll && query.guessed != nil: // a requester's list has other rolls' too
 		case job.Record.RollID() != query.roll:
 			return agenda{}, client.FalseAnswer(fmt.Errorf("poll %d is not of roll %d", item.GetId(), query.roll))
 		case query.cell != nil && !records.InElectorate(job.Record.Spec(), *query.cell):
-			shown.hasOthers = true
+			shown.forOthers++
 		case query.guessed == nil && (hasClosed(item) || job.Record.Stage > api.Stage_STAGE_VOTING):
 			shown.closed = append(shown.closed, job)
 		default:
