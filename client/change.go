@@ -28,12 +28,16 @@ type edit struct {
 	list []Voter
 	// moved is the place of a member who changes group.
 	moved *uint32
+	// endsMoreProxies is set by a plan that could not end them all in one write.
+	endsMoreProxies *bool
 }
 
 // A sequel is what must follow a change's write.
 type sequel struct {
 	Sizes election.Sizes `json:"sizes"`
 	Seat  *seat          `json:"seat,omitempty"`
+	// EndsProxies says that all which were given before the write are to end.
+	EndsProxies bool `json:"ends_proxies,omitempty"`
 }
 
 func (r *StandingRoll) change(ctx context.Context, e edit) error {
@@ -48,6 +52,7 @@ func (r *StandingRoll) change(ctx context.Context, e edit) error {
 			return err
 		}
 		next := r.sequelOf(e, roll, roll.After(change), open)
+		next.EndsProxies = e.endsMoreProxies != nil && *e.endsMoreProxies
 		if change == nil {
 			r.book.owe(next.Sizes)
 			return r.book.payOwed(ctx)
@@ -63,7 +68,7 @@ func (r *StandingRoll) change(ctx context.Context, e edit) error {
 			signed, err = next.attachedTo(signed)
 		}
 		if err == nil {
-			_, err = r.network.Settle(ctx, signed)
+			_, err = r.network.settleChange(ctx, signed, true)
 		}
 		return err
 	})
@@ -95,9 +100,13 @@ func detachSequel(saved []byte) (write []byte, s sequel, err error) {
 	return write, s, err
 }
 
-// settleChange is [Network.Settle] for a change of a roll.
-func (n *Network) settleChange(ctx context.Context, saved []byte, w *api.Write) (uint64, error) {
+// settleChange is [Network.Settle] for a change of a roll. A first try has the book's turn, and goes on to end any more proxies by itself.
+func (n *Network) settleChange(ctx context.Context, saved []byte, isFirstTry bool) (uint64, error) {
 	write, next, err := detachSequel(saved)
+	if err != nil {
+		return 0, err
+	}
+	w, _, err := n.client().ReadWrite(write)
 	if err != nil {
 		return 0, err
 	}
@@ -110,7 +119,11 @@ func (n *Network) settleChange(ctx context.Context, saved []byte, w *api.Write) 
 	if book.note(pending{change, next}, err); err != nil {
 		return id, err
 	}
-	if err := book.payOwed(ctx); err != nil {
+	if err = book.payOwed(ctx); err == nil && next.EndsProxies && !isFirstTry {
+		book.owedProxies.Store(change.Follows)
+		err = book.endOwedProxies(ctx)
+	}
+	if err != nil {
 		return id, unfinishedError{&UnsettledError{Write: saved, Expires: time.UnixMilli(w.ExpiresMs)}, err}
 	}
 	return id, nil

@@ -7,8 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 func (u *union) want(reason string, err error) {
@@ -220,6 +223,27 @@ func TestNoLinkIsEndedBetweenACloseAndItsSeal(t *testing.T) {
 		time.AfterFunc(3*time.Second, func() { c.losesBallots.Store(false) })
 		if err := errors.Join(c.roll.EndProxies(c.Context()), <-voted); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestMoreProxiesThanOneWriteHoldsAreAllEnded(t *testing.T) {
+	inUnion(t, make([]uint64, records.MaxGenerations+2), func(t *testing.T, u *union) {
+		c, ends := organising.New(u.Client), time.Now().Add(time.Hour)
+		_, nonce, err := c.StandingRollAsMade(u.Context(), u.id)
+		given := &api.ChangeRoll{Roll: must(u.id, err), ProxiesEndMs: ends.UnixMilli()}
+		for place := range uint32(records.MaxGenerations) {
+			given.Generations = append(given.Generations, &api.Generation{Serial: u.roll.PublicNumber(2 + place), Generation: records.AsProxy(1)})
+		}
+		slices.SortFunc(given.Generations, func(a, b *api.Generation) int { return int(a.Serial) - int(b.Serial) })
+		must(c.Settle(u.Context(), must(c.SignChange(u.Context(), u.Treasury, organising.DeriveRegistrar(u.Treasury, nonce[:]), given))))
+		must(0, u.roll.GiveProxy(u.Context(), 1, ends))
+
+		unsettled, _ := errors.AsType[*client.UnsettledError](u.failingAfter("Submit", u.roll.EndProxies))
+		must(0, u.roll.GiveProxy(u.Context(), 0, ends))
+		must(u.program.Settle(u.Context(), unsettled.Write))
+		if givers, _ := u.roll.Givers(); !slices.Equal(givers, []uint32{0}) {
+			t.Errorf("the givers are %v", givers)
 		}
 	})
 }

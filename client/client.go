@@ -65,7 +65,7 @@ type UnsettledError = inner.UnsettledError
 // After a change of a standing roll it gives the open contests their sizes too. That takes the key, so after a restart call [Network.StandingRoll] as well.
 func (n *Network) Settle(ctx context.Context, write []byte) (uint64, error) {
 	if w, _, unread := n.client().ReadWrite(write); unread == nil && w.GetChangeRoll() != nil {
-		return n.settleChange(ctx, write, w)
+		return n.settleChange(ctx, write, false)
 	}
 	return n.client().Settle(ctx, write)
 }

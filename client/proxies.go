@@ -55,20 +55,33 @@ func (r *StandingRoll) changeProxies(ctx context.Context, until time.Time, plan 
 
 // WithdrawProxy lets [StandingRoll.Link] give the giver a new link. A vote that was cast stands. It does nothing if they have given none.
 func (r *StandingRoll) WithdrawProxy(ctx context.Context, giver uint32) error {
-	return r.withdrawProxies(ctx, func(serial uint32) bool { return serial == r.PublicNumber(giver) })
+	return r.withdrawProxies(ctx, func(_ *organising.VoterRoll, serial uint32) bool { return serial == r.PublicNumber(giver) })
 }
 
 // EndProxies is [StandingRoll.WithdrawProxy] for all. Call it after the meeting, since until then the givers cannot vote.
 func (r *StandingRoll) EndProxies(ctx context.Context) error {
-	return r.withdrawProxies(ctx, func(uint32) bool { return true })
+	return r.withdrawProxies(ctx, func(*organising.VoterRoll, uint32) bool { return true })
 }
 
-func (r *StandingRoll) withdrawProxies(ctx context.Context, isMeant func(serial uint32) bool) (err error) {
-	for areMore := true; areMore && err == nil; {
-		err = r.change(ctx, edit{plan: func(roll *organising.VoterRoll, _ openPolls) (*api.ChangeRoll, error) {
+// endOwedProxies finishes an [StandingRoll.EndProxies] of which a write was settled. It leaves any that were given since.
+func (b *rollBook) endOwedProxies(ctx context.Context) error {
+	r, revision := b.opened.Load(), b.owedProxies.Load()
+	if r == nil || revision == 0 {
+		return nil
+	}
+	if err := r.withdrawProxies(ctx, func(roll *organising.VoterRoll, serial uint32) bool { return roll.RaisedAt[serial] <= revision }); err != nil {
+		return api.Refuse(api.Reason_REASON_UNAVAILABLE, "some proxies have yet to be ended (%v)", err)
+	}
+	b.owedProxies.CompareAndSwap(revision, 0)
+	return nil
+}
+
+func (r *StandingRoll) withdrawProxies(ctx context.Context, isMeant func(roll *organising.VoterRoll, serial uint32) bool) error {
+	for areMore, isBegun := true, false; areMore; isBegun = true {
+		err := r.change(ctx, edit{endsMoreProxies: &areMore, plan: func(roll *organising.VoterRoll, _ openPolls) (*api.ChangeRoll, error) {
 			var raised []*api.Generation
 			for _, serial := range slices.Sorted(maps.Keys(roll.Generations)) {
-				if generation := roll.Generations[serial]; records.IsProxy(generation) && isMeant(serial) {
+				if generation := roll.Generations[serial]; records.IsProxy(generation) && isMeant(roll, serial) {
 					raised = append(raised, &api.Generation{Serial: serial, Generation: records.NextGeneration(generation, false)})
 				}
 			}
@@ -77,8 +90,13 @@ func (r *StandingRoll) withdrawProxies(ctx context.Context, isMeant func(serial 
 			}
 			return &api.ChangeRoll{Generations: raised[:min(len(raised), records.MaxGenerations)]}, nil
 		}})
+		if err != nil && isBegun {
+			return fmt.Errorf("some proxies are ended, and EndProxies will end the rest: %w", err)
+		} else if err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 // Givers returns the places of those who have given a proxy, and when those end or ended.

@@ -30,6 +30,8 @@ type rollBook struct {
 	stakes stakes
 	// opened has the keys. It is nil while the book is known only from a write that was settled.
 	opened atomic.Pointer[StandingRoll]
+	// owedProxies is the revision up to which those that were given are still to be ended, or 0.
+	owedProxies atomic.Uint64
 
 	mu   sync.Mutex
 	roll *organising.VoterRoll
@@ -59,6 +61,20 @@ type rollBooks struct{ books sync.Map }
 func (all *rollBooks) of(id uint64, registrar []byte) *rollBook {
 	book, _ := all.books.LoadOrStore([2]any{id, string(registrar)}, &rollBook{turn: semaphore.NewWeighted(1), stakes: stakes{}, links: map[uint32]newLink{}})
 	return book.(*rollBook)
+}
+
+// readIn brings the book up to a roll's present revision.
+func (b *rollBook) readIn(ctx context.Context, c *organising.Client, id uint64) error {
+	if err := b.turn.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer b.turn.Release(1)
+	before := b.known()
+	roll, err := c.GetRoll(ctx, id)
+	if err == nil {
+		b.advance(before, roll)
+	}
+	return err
 }
 
 func (b *rollBook) known() *organising.VoterRoll {

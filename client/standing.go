@@ -77,16 +77,9 @@ func (n *Network) StandingRoll(ctx context.Context, key ed25519.PrivateKey, numb
 		return nil, fmt.Errorf("the console or the command keeps the list of roll %d", number)
 	}
 	book := n.rolls.of(number, first.Registrar)
-	if err := book.turn.Acquire(ctx, 1); err != nil {
+	if err := book.readIn(ctx, n.organiser, number); err != nil {
 		return nil, err
 	}
-	defer book.turn.Release(1)
-	before := book.known()
-	roll, err := n.organiser.GetRoll(ctx, number)
-	if err != nil {
-		return nil, err
-	}
-	book.advance(before, roll)
 	settings, err := n.client().Settings(ctx)
 	if err != nil {
 		return nil, err
@@ -94,7 +87,7 @@ func (n *Network) StandingRoll(ctx context.Context, key ed25519.PrivateKey, numb
 	r := &StandingRoll{network: n, networkID: n.client().Genesis().ID(), payer: key, registrar: registrar, settings: settings, book: book}
 	r.shuffled = sync.OnceValue(func() []uint32 { return organising.ShuffledNumbers(registrar, int(first.Size)) })
 	book.opened.Store(r)
-	if err := book.payOwed(ctx); err != nil {
+	if err := cmp.Or(book.payOwed(ctx), book.endOwedProxies(ctx)); err != nil {
 		return nil, err
 	}
 	return r, nil

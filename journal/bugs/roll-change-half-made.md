@@ -6,7 +6,7 @@
 
 **Cause.** A change is one write, and then one for each open contest's size. Only the first was in the unsettled error, and an error of the others was returned as the change's.
 
-**Fix.** The sizes and the new seat are planned before the write, and are saved with it. A first try and `settle` take the same path. Once the change is made, the only error is an unsettled one with that same write. What is owed is also paid at the next change, and a size that a later change has overtaken is set at the roll's present revision.
+**Fix.** The sizes and the new seat are planned before the write, and are saved with it. A first try and `settle` take the same path. Once the change is made, the only error is an unsettled one with that same write. What is owed is also paid at the next change, and a size that a later change has overtaken is set at the roll's present revision. Ending over a thousand proxies takes several writes too, and settling one ends the rest.
 
 The console calls a change done once the roll has it, and sets the sizes by itself. A restored store that catches up with a change now sets them too.
 
@@ -17,4 +17,4 @@ The console calls a change done once the roll has it, and sets the sizes by itse
 
 **Cost.** Go's `Settle` has no key. After a restart it leaves the sizes to the next `StandingRoll` of that process. A program that is killed before it has saved the error must call `enlarge` again with its list.
 
-**Test.** `TestAMoveIsFinishedWhereverItsLinkBreaks`, `TestALaterChangeLosesNoSizeThatIsOwed`, `TestAChangeIsToldAsMadeThoughItsContestsLackTheirSizes`, `TestTheModuleChangesARoll`, `TestAContestIsOwedTheSameSizeAsInGo`
+**Test.** `TestAMoveIsFinishedWhereverItsLinkBreaks`, `TestALaterChangeLosesNoSizeThatIsOwed`, `TestMoreProxiesThanOneWriteHoldsAreAllEnded`, `TestAChangeIsToldAsMadeThoughItsContestsLackTheirSizes`, `TestTheModuleChangesARoll`, `TestAContestIsOwedTheSameSizeAsInGo`

@@ -246,7 +246,11 @@ class Organiser {
       if (!sequel) return id;
       await this.roll(id, options).catch((cause) => Promise.reject(unfinished(signed, cause)));
     }
-    return this.#books.get(name).settle(signed, options);
+    const id = await this.#books.get(name).settle(signed, options);
+    if (signed.sequel?.endsProxies) {
+      await this.roll(id, options).then((roll) => StandingRoll.endProxiesUpTo(roll, Number(changeRoll.follows), options)).catch((cause) => Promise.reject(unfinished(signed, cause)));
+    }
+    return id;
   }
 
   async createRoll({ voters, votesMayShow, ...grouping }, options) {

@@ -2,7 +2,12 @@
 
 import assert from "node:assert/strict";
 import { AsyncLocalStorage } from "node:async_hooks";
+import { fromBase64, fromHex } from "../../module/bytes.js";
+import { deriveRegistrar } from "../../module/crypto/registrar.js";
+import { firstRollFrom, nextGeneration } from "../../module/net/rolls.js";
+import { settle } from "../../module/net/settle.js";
 import { connectOrganiser } from "../../module/organiser.js";
+import { Writer } from "../../module/organising/writer.js";
 import { connect } from "../../module/quorumglass.js";
 
 const questions = [{ options: ["Ada", "Bram"] }];
@@ -121,6 +126,23 @@ const cases = {
     await breakingAfter("Submit", (options) => roll.enlarge(members, options));
     await roll.withdrawProxy(1); // which changes nothing
     await wantVoters(5);
+  },
+
+  async "more proxies than one write holds are all ended"(connecting) {
+    const organiser = await connectOrganiser(connecting);
+    const roll = await organiser.roll(await organiser.createRoll({ voters: Array(1002).fill({}) }));
+    // To give a thousand one by one would take minutes, so one write does.
+    const [network, untilMs] = [await settle(connecting), Date.now() + 3_600_000];
+    const secret = fromHex(/SECRET-KEY-1-(\w+)/.exec(connecting.key)[1]);
+    const writer = new Writer(network, secret);
+    const { nonce, registrar } = await writer.read((call) => firstRollFrom(call, network.evidence, roll.id));
+    const generations = Array.from({ length: 1000 }, (_, i) => ({ serial: roll.numberOf(2 + i), generation: nextGeneration(0, true) })).sort((a, b) => a.serial - b.serial);
+    await writer.make({ changeRoll: { roll: roll.id, registrar, generations, proxiesEndMs: untilMs } }, {}, deriveRegistrar(secret, fromBase64(nonce)));
+    await roll.giveProxy(1, untilMs);
+    const { request } = await breakingAfter("Submit", (options) => roll.endProxies(options));
+    await roll.giveProxy(0, untilMs);
+    await organiser.settle(request);
+    assert.deepEqual(roll.givers().places, [0]);
   },
 
   async "no close is put off beyond the proxies' end"(connecting) {

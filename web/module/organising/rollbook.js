@@ -12,7 +12,7 @@ import { Stakes } from "./stakes.js";
 /** @import { Retrying } from "../quorumglass.js" */
 /** @import { Call, Change, Roll } from "../net/rolls.js" */
 /** @import { Sizes } from "./sizes.js" */
-/** @typedef {{sizes?: Sizes, seat?: {place: number, cell: number}}} Sequel is what must follow a change's write. It travels in an unsettled error's request. */
+/** @typedef {{sizes?: Sizes, seat?: {place: number, cell: number}, endsProxies?: boolean}} Sequel is what must follow a change's write. It travels in an unsettled error's request. */
 /** @typedef {Change & {follows?: number | string}} Signed a change as its write has it */
 /** @typedef {(Change & {sequel?: Sequel}) | false} Planned */
 

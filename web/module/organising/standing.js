@@ -25,8 +25,9 @@ import { weightsCast, weightsSpent } from "./weights.js";
 
 /** @import { Retrying } from "../quorumglass.js" */
 /** @import { ElectionPlan, ElectionQuote, Giver, Launching, Members, Organiser, Paper, RollPlan, Terms } from "../organiser.js" */
-/** @import { Change, Roll } from "../net/rolls.js" */
+/** @import { Roll } from "../net/rolls.js" */
 /** @import { OpenPoll } from "./progress.js" */
+/** @import { Planned } from "./rollbook.js" */
 /** @import { Sizes } from "./sizes.js" */
 /** @typedef {{place: number, cell: number}} Seat is where a member is moved to. */
 /**
@@ -198,14 +199,22 @@ export class StandingRoll {
     return this.#withdrawProxies(() => true, options);
   }
 
+  /** Finishes an endProxies of which one write was settled. It leaves any that were given since. @type {(roll: StandingRoll, revision: number, options?: Retrying) => Promise<void>} */
+  static endProxiesUpTo(roll, revision, options) {
+    return roll.#withdrawProxies((serial) => Number(roll.#roll.raisedAt.get(serial)) <= revision, options);
+  }
+
   /** @type {(isMeant: (serial: number) => boolean, options?: Retrying) => Promise<void>} */
   async #withdrawProxies(isMeant, options) {
-    for (let areMore = true; areMore;) {
+    for (let areMore = true, isBegun = false; areMore; isBegun = true) {
       await this.#change(({ generations }) => {
         const held = [...generations].filter(([serial, generation]) => isProxy(generation) && isMeant(serial)).sort(([a], [b]) => a - b);
         areMore = held.length > mostRaised;
-        return held.length > 0 && { generations: held.slice(0, mostRaised).map(([serial, last]) => ({ serial, generation: nextGeneration(last, false) })) };
-      }, options);
+        return held.length > 0 && { generations: held.slice(0, mostRaised).map(([serial, last]) => ({ serial, generation: nextGeneration(last, false) })), sequel: { endsProxies: areMore } };
+      }, options).catch((error) => {
+        if (isBegun && error instanceof Refusal) error.message = `some proxies are ended, and endProxies will end the rest: ${error.message}`;
+        throw error;
+      });
     }
   }
 
@@ -274,7 +283,7 @@ export class StandingRoll {
   /**
    * Plans a change together with the open contests' sizes, so that their turnout is right and they can still close early.
    * The list is the whole one as it will be, unless the change brings no contest more voters.
-   * @type {(plan: (roll: Roll, open: OpenPoll[]) => Change | false | Promise<Change | false>, options?: Retrying, list?: Terms[], seat?: Seat) => Promise<void>}
+   * @type {(plan: (roll: Roll, open: OpenPoll[]) => Planned | Promise<Planned>, options?: Retrying, list?: Terms[], seat?: Seat) => Promise<void>}
    */
   async #change(plan, options, list, seat) {
     const { book, writer } = this.#desk;
@@ -285,7 +294,7 @@ export class StandingRoll {
       const sizes = this.#sizesAfter(roll, change ? rollAfter(roll, change) : roll, contestsAmong(open), list, seat);
       if (!change) return book.pay(sizes, options).then(() => false);
       if (change.generations) await awaitSeals(writer, unsealed, options);
-      return { ...change, sequel: { sizes, seat } };
+      return { ...change, sequel: { ...change.sequel, sizes, seat } };
     }, options);
   }
 
