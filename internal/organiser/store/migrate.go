@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"database/sql"
 	"encoding/json"
 	"errors"
@@ -127,9 +128,9 @@ func migratePoll(tx *sql.Tx, record []byte) error {
 		p.Issuing = &rollchange.Issuing{First: a.Serial, Voters: roll.Roll{a.Voter}, Grows: &a.Claim}
 	}
 	if r := old.Replacing; r != nil {
-		moved, err := Voters{tx}.Get(p.ID, r.Voter)
-		if err != nil {
-			return err
+		moved, err := first(Members{tx}.List(p, WithID(r.Voter)))
+		if err != nil || moved.Weight == 0 {
+			return cmp.Or[error](err, ErrNoSuchVoter)
 		}
 		moved.Email = r.Email
 		p.Issuing = &rollchange.Issuing{First: r.To, Voters: roll.Roll{moved.Voter}, Replaces: &r.From}
