@@ -3,6 +3,7 @@ package casting
 // A voter must read a poll's details before they can answer it, so the gateway keeps them beside its copy.
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"maps"
@@ -131,7 +132,8 @@ func (p *Path) Details(hash []byte) []byte {
 		return nil
 	}
 	polls := p.polls.details.pollsWith(detailsHash(hash))
-	if blob, isKept := p.polls.details.blobs.Peek(detailsHash(hash)); isKept && polls != nil {
+	maps.DeleteFunc(polls, func(id, _ uint64) bool { return p.polls.isOutlived(id) })
+	if blob, isKept := p.polls.details.blobs.Peek(detailsHash(hash)); isKept && len(polls) > 0 {
 		return blob
 	}
 	for id := range polls { // they made room for others, and are in use again
@@ -141,6 +143,12 @@ func (p *Path) Details(hash []byte) []byte {
 		}
 	}
 	return nil
+}
+
+// isOutlived reports whether a poll's retention has ended. Its details then go from every gateway alike, whatever each has in memory.
+func (ps *polls) isOutlived(id uint64) bool {
+	final := cmp.Or(ps.env.follower.Known(id).GetFinal(), ps.closedCopy(id).GetJob().GetFinal())
+	return final != nil && final.TimeMs+ps.env.Genesis.RetentionMs <= ps.env.keepers().Ledger.Now().UnixMilli()
 }
 
 // RollsWithDetails returns those whose voters may need the details that have some hash, unless those are in memory.
