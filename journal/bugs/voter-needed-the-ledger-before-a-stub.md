@@ -18,6 +18,15 @@
 
 **Cost.** Up to 64 MiB more in a gateway, and one download of each poll's details. Beyond that bound the least used come from the ledger, and the result warns if they fail. A list is about 25 bytes longer for each contest.
 
+**Measured.** From the start of `vote` to its first stub, for a member with two contests. The profile is standard, and a proxy before each of two gateways adds 80 ms to every exchange, but none to a handshake. All of it ran on three cores of a busy machine, against gateways of 4.1.
+
+| Contests | The command of 4.0 | Now |
+|--:|--:|--:|
+| 60 | 11.5, 11.6 and 11.6 s | 0.54 s three times |
+| 256 | 58.6 s (one run) | 0.53, 0.54 and 0.56 s |
+
+That is six exchanges in a row: the roll's number, its list, the records, both gateways' lists, and the details. The targets were 1 s and 3 s.
+
 **Not chosen.**
 
 | Option | Why not |

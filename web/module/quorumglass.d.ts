@@ -191,7 +191,7 @@ export interface Network {
   result(id: number, options?: Retrying): Promise<Result>;
   /** Says why a poll that has ended failed, if it did, without counting it. */
   failure(id: number, options?: Retrying): Promise<string | undefined>;
-  /** Optional: in a browser, begins to fetch the prover. */
+  /** Optional: in a browser, begins to fetch the prover. From then on, over HTTP/1.1, calls that wait for the ledger give way to a ballot that lacks a ticket. */
   prepare(): void;
   /** Ends the prover's worker. */
   close(): void;

@@ -178,11 +178,16 @@ export class Hall {
     this.#opening = learning;
   }
 
+  /** A ballot does not wait for the ledger's word on earlier votes if the list shows that the ledger is out. */
+  get #lookUpWaitMs() {
+    return this.#listed.some(({ mayBeOld }) => mayBeOld) ? 0 : lookupWaitMs;
+  }
+
   /** There is none unless the link holds proxies. @type {(id: number, given?: Poll) => Promise<Sitting | undefined>} */
   async #sittingOf(id, given) {
     if (!this.#proxies.areHeld) return undefined;
     const poll = given ?? this.#programme.justFetched(id) ?? (await this.#network.poll(id, { onRetry: unreachable }));
-    if (poll.stage === "Voting") await Promise.race([this.#proxies.check(), pause(lookupWaitMs)]);
+    if (poll.stage === "Voting") await Promise.race([this.#proxies.check(), pause(this.#lookUpWaitMs)]);
     return this.#proxies.areHeld ? this.#proxies.sittingOf(poll, this.#programme.electionOf(id)) : undefined;
   }
 
@@ -200,7 +205,7 @@ export class Hall {
       const given = of === poll?.id ? poll : isCurrent ? fetched : undefined;
       const { voter, pass } = giver ?? { voter: this.#holder, pass: this.#pass };
       const ofGiver = giver && { onWithdrawn: () => (giver.isWithdrawn = true) };
-      return new Booth(this.#network, { ...voter, poll: of }, pass, { poll: given, isNew, isInHall: true, onWithdrawn, ...ofGiver, ...more });
+      return new Booth(this.#network, { ...voter, poll: of }, pass, { poll: given, isNew, isInHall: true, lookUpWaitMs: this.#lookUpWaitMs, onWithdrawn, ...ofGiver, ...more });
     };
     const election = sitting ?? this.#programme.electionOf(id);
     this.#isInElection = Boolean(this.#programme.electionOf(id));

@@ -18,6 +18,7 @@ import { Drawer, forgetPass } from "./storage.js";
  * @property {boolean} [isNew] if it has only just opened
  * @property {boolean} [isRevisited] if Back led here
  * @property {boolean} [isInHall]
+ * @property {number} [lookUpWaitMs] how long the form waits to hear whether the link has voted, if not as usual
  * @property {() => void} [onWithdrawn]
  * @property {Screens} [screens] in place of the page's own, for a contest that is part of a ballot
  * @property {() => string} [newCode] gives the change code for a first ballot

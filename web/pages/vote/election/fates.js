@@ -70,7 +70,10 @@ export function sending(ballot) {
  * If all came to the same, the words are those of a single poll.
  * @type {(desks: Desk[]) => Fate & {isAlike: boolean}}
  */
-function summaryOf(desks) {
+function summaryOf(all) {
+  // A contest that was cancelled is no longer part of the ballot.
+  const left = all.filter(({ view }) => view.name !== "failed" || view.poll.failure !== "Cancelled");
+  const desks = left.length > 0 ? left : all;
   const fates = desks.map(fateOf);
   if (fates.every(({ tone }) => tone === "good")) return { ...(fates.find((_, i) => desks[i].view.receipt.turn > 0) ?? fates[0]), isAlike: true };
   if (fates.every(({ heading, lead }) => heading === fates[0].heading && lead === fates[0].lead)) return { ...fates[0], isAlike: true };
