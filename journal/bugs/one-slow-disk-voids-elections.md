@@ -12,6 +12,8 @@
 - The new leader handed over to a peer that had merely heard first that the slow disk had finished. An heir must now have had enough signers for 0.7 s. That left 3 of 1,500.
 - A member that had granted a pre-vote waited by its nearest peer's round trip, and stood against a further candidate. It now goes by the paths to the candidate and onward. That left none of 2,000.
 
+On real processes a leader now comes in 3.0 to 3.2 s with syncs of 0.9 s (six kills), and in 7.7 to 7.9 s with syncs of 2 s (four).
+
 **What failed.** That last wait at first applied to a deaf leader too, and `TestTheLedgerGoesOnWithinTwoSecondsOfItsLeaderGoingDeaf` failed. It now needs a candidate that answers pings.
 
 **Cost.** On far links, a candidate that dies as it canvasses delays the next by up to 0.8 s. No message has changed. A vote that still splits costs a second write on the slow disk.

@@ -10,6 +10,8 @@
 
 **What failed.** With those limits for every window of over 6 s, slow time counted against live members: in 5 runs of 10, with windows of 12 s and syncs of up to 2 s, they were named as absent. So the old limits hold while any poll that awaits members has under a minute.
 
+**On real processes,** one run each, with four replicas and every sync delayed by 1.5 s, 139 entries were committed in 20 s, against 78 by 4.0. A result came 27 s after the close with either, so the late seal itself was not seen there. With syncs of 1.1 s from its start, the test that failed in CI fails on both versions at a restart, for want of time.
+
 **Cost.** On slow disks, up to 5 s of the start of a true outage can pass for service. Beside a poll with short windows, slow disks still put seals off.
 
 **Tests.** `TestSlowDisksAreAnOutageOnlyWhileSomebodyHasLittleTime`, `TestOneOutageDoesNotHideTheNext`, `TestALongApplyRefusesNobodyWhileItGetsOn` and `TestSlowDisksHaveNoLiveMemberNamed`.

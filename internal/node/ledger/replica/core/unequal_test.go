@@ -57,6 +57,7 @@ func TestSimulationOfUnequalDisksAndLinks(t *testing.T) {
 		w := size.world(seed)
 		w.disksHang = seed/6%2 == 0
 		w.cosign(0)
+		w.tamper = func(m *machine) { m.node.SetLenient(seed/12%2 == 0) }
 		for _, m := range w.machines {
 			m.syncTakes, m.lag = pick(w, 0, 0, 0, 100*ms, 900*ms, 2000*ms), pick(w, 0, 0, 20*ms, 200*ms)
 		}
