@@ -17,4 +17,4 @@
 
 **Left.** Other tabs of the same site share the six, and the page cannot see them. Nor can it tell the protocol of another site's `https` address.
 
-**Test.** `TestABallotOfContestsGetsItsTicketsWithNoLedger`, which has seven open contests
+**Tests.** `moduletest/connections.test.js`. `TestABallotOfContestsGetsItsTicketsWithNoLedger` casts seven contests in Chromium, but has no close to miss, so it passes without this fix, only later.

@@ -13,11 +13,12 @@ function hasFewConnections(gateway) {
 
 /**
  * @typedef {object} Place is one call's.
- * @property {AbortSignal | undefined} signal is the caller's, and also aborts when the call must give way.
+ * @property {Promise<void>} [turn] is set if the call must wait for it.
+ * @property {AbortSignal} signal aborts with the caller's, and when the call must give way.
  * @property {(roundTrip?: number) => void} awaitsLedger says that from now on it does, and that its caller would try again.
  * @property {() => void} leave may be called again.
  *
- * @typedef {{isUrgent: boolean, begin(): void, hangUp(): void, mayGiveWay?: boolean, isGivingWay?: boolean}} Call
+ * @typedef {{isUrgent: boolean, begin?(): void, hangUp(): void, mayGiveWay?: boolean}} Call
  */
 
 class Line {
@@ -26,39 +27,38 @@ class Line {
   /** @type {Set<Call>} */
   #waiting = new Set();
 
-  /** @type {(isUrgent: boolean, outer?: AbortSignal) => Promise<Place>} */
+  /** @type {(isUrgent: boolean, outer?: AbortSignal) => Place} */
   enter(isUrgent, outer) {
-    return new Promise((resolve) => {
-      const attempt = new AbortController();
-      /** @type {ReturnType<typeof setTimeout> | undefined} */
-      let timer;
-      const leave = () => {
-        clearTimeout(timer);
-        outer?.removeEventListener("abort", call.hangUp);
-        this.#underWay.delete(call);
-        this.#waiting.delete(call);
-        this.#moveOn();
-      };
-      const awaitsLedger = (roundTrip = 0) => {
-        timer = setTimeout(() => {
-          call.mayGiveWay = true;
-          this.#moveOn();
-        }, patienceMs + 2 * roundTrip);
-      };
-      /** @type {Call} */
-      const call = {
-        isUrgent,
-        begin: () => resolve({ signal: attempt.signal, awaitsLedger, leave }),
-        hangUp: () => {
-          attempt.abort();
-          call.begin(); // one that was waiting then fails at once, and leaves
-        },
-      };
-      outer?.addEventListener("abort", call.hangUp);
-      if (outer?.aborted) return call.hangUp();
-      this.#waiting.add(call);
+    const attempt = new AbortController();
+    /** @type {ReturnType<typeof setTimeout> | undefined} */
+    let timer;
+    const leave = () => {
+      clearTimeout(timer);
+      outer?.removeEventListener("abort", call.hangUp);
+      this.#underWay.delete(call);
+      this.#waiting.delete(call);
       this.#moveOn();
-    });
+    };
+    const awaitsLedger = (roundTrip = 0) => {
+      timer = setTimeout(() => {
+        call.mayGiveWay = true;
+        this.#moveOn();
+      }, patienceMs + 2 * roundTrip);
+    };
+    const hangUp = () => {
+      attempt.abort();
+      call.begin?.(); // one that was waiting then fails at once
+      leave();
+    };
+    /** @type {Call} */
+    const call = { isUrgent, hangUp };
+    outer?.addEventListener("abort", hangUp);
+    this.#waiting.add(call);
+    if (outer?.aborted) hangUp();
+    else this.#moveOn();
+    /** @type {Promise<void> | undefined} */
+    const turn = this.#waiting.has(call) ? new Promise((resolve) => (call.begin = resolve)) : undefined;
+    return { turn, signal: attempt.signal, awaitsLedger, leave };
   }
 
   #moveOn() {
@@ -66,14 +66,10 @@ class Line {
     for (const call of next.splice(0, atOnce - this.#underWay.size)) {
       this.#waiting.delete(call);
       this.#underWay.add(call);
-      call.begin();
+      call.begin?.();
     }
-    const needed = next.filter(({ isUrgent }) => isUrgent).length - [...this.#underWay].filter(({ isGivingWay }) => isGivingWay).length;
-    const idle = [...this.#underWay].filter(({ mayGiveWay, isGivingWay }) => mayGiveWay && !isGivingWay);
-    for (const call of idle.slice(0, Math.max(0, needed))) {
-      call.isGivingWay = true;
-      call.hangUp();
-    }
+    // As that one leaves, the line moves on again.
+    if (next[0]?.isUrgent) [...this.#underWay].find(({ mayGiveWay }) => mayGiveWay)?.hangUp();
   }
 }
 
@@ -89,8 +85,8 @@ export class Connections {
   }
 
   /**
-   * Returns nothing if the call need not wait. One is urgent if a voter can get no ticket without it.
-   * @type {(gateway: string, isUrgent: boolean, signal?: AbortSignal) => Promise<Place> | undefined}
+   * Returns nothing if the line is left to the browser. A call is urgent if a voter can get no ticket without it.
+   * @type {(gateway: string, isUrgent: boolean, signal?: AbortSignal) => Place | undefined}
    */
   enter(gateway, isUrgent, signal) {
     if (!this.#areKept || !hasFewConnections(gateway)) return undefined;
