@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -13,14 +14,20 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
-func TestAnElectionWithPaper(t *testing.T) {
-	t.Parallel()
-	want := func(reason string, err error) {
+// wanting returns a function that stops the test unless an error has a reason, which is empty for none.
+func wanting(t *testing.T) func(reason string, err error) {
+	return func(reason string, err error) {
 		t.Helper()
 		if client.Reason(err) != reason || (reason == "" && err != nil) {
 			t.Fatalf("want the reason %q, and got %v", reason, err)
 		}
 	}
+}
+
+// twoRegions makes a roll of eight, who take the North and the South in turn.
+func twoRegions(t *testing.T) (*client.Network, ed25519.PrivateKey, *client.StandingRoll, []client.Voter) {
+	t.Parallel()
+	want := wanting(t)
 	running := devnettest.Start(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
 	ctx, key := t.Context(), running.Treasury
 	want("", running.AwaitEdition(ctx, genesis.FifthEdition))
@@ -31,6 +38,12 @@ func TestAnElectionWithPaper(t *testing.T) {
 	want("", err)
 	roll, err := network.StandingRoll(ctx, key, id)
 	want("", err)
+	return network, key, roll, list
+}
+
+func TestAnElectionWithPaper(t *testing.T) {
+	ctx, want := t.Context(), wanting(t)
+	network, key, roll, list := twoRegions(t)
 	poll := client.Poll{Title: "President", Questions: []client.Question{{Options: []string{"a", "b"}, Seats: 1}}, Committee: 3, MinBallots: 1, Quorum: 3, EarliestClose: time.Now().Add(-time.Minute)}
 	seat := client.Contest{Poll: poll, For: map[string][]string{"region": {"South"}}}
 	seat.Title = "South"

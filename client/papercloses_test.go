@@ -3,34 +3,15 @@ package client_test
 import (
 	"fmt"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/quorumglass/quorumglass/client"
-	"github.com/quorumglass/quorumglass/internal/cli/devnet"
-	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
-	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
 func TestALeaversPaperCountsOnlyWhereTheyWereAMemberAtTheClose(t *testing.T) {
-	t.Parallel()
-	want := func(reason string, err error) {
-		t.Helper()
-		if client.Reason(err) != reason || (reason == "" && err != nil) {
-			t.Fatalf("want the reason %q, and got %v", reason, err)
-		}
-	}
-	running := devnettest.Start(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
-	ctx, key := t.Context(), running.Treasury
-	want("", running.AwaitEdition(ctx, genesis.FifthEdition))
-	network, err := client.Connect(running.GenesisPath, running.GatewayURLs()...)
-	want("", err)
-	list := slices.Repeat([]client.Voter{{Group: "North"}, {Group: "South"}}, 4)
-	id, err := network.CreateRoll(ctx, key, client.Members{Voters: list, Breakdowns: []string{"region"}})
-	want("", err)
-	roll, err := network.StandingRoll(ctx, key, id)
-	want("", err)
+	ctx, want := t.Context(), wanting(t)
+	network, key, roll, list := twoRegions(t)
 	var contests []client.Contest
 	for _, region := range []string{"North", "South"} {
 		poll := client.Poll{Title: region, Questions: []client.Question{{Options: []string{"a", "b"}, Seats: 1}}, Committee: 3, MinBallots: 1, EarliestClose: time.Now().Add(-time.Minute)}

@@ -9,7 +9,9 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client/election"
+	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -60,12 +62,31 @@ func TestARestoredDraftIsNotPaidForAgainAfterARetention(t *testing.T) {
 		o.must(err)
 		for _, place := range ended {
 			o.must(o.Cancel(o.Context(), contests[place].ID))
-			for err = nil; api.ReasonOf(err) != api.Reason_REASON_GONE; time.Sleep(200 * time.Millisecond) {
-				_, err = election.Find(o.Context(), c, first[place])
-			}
+			o.await(func(Status) bool {
+				_, err := election.Find(o.Context(), c, first[place])
+				return api.ReasonOf(err) == api.Reason_REASON_GONE
+			})
 		}
 		if launchAgain(); !slices.Equal(o.wantPolls(3), first) {
 			t.Fatalf("once %v have ended, the polls are no longer %v", ended, first)
 		}
+	}
+}
+
+func TestBugARestoredDraftOfARollThatHasNoPollIsMadeAgain(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	t.Parallel()
+	o, _ := newLoneOffice(t)
+	var err error
+	o.id, err = o.NewRoll(plan.Poll{Title: "Club"})
+	o.must(err)
+	o.must(o.Import(o.id, "members.csv", []byte(address(0)+"\n"+address(1)+"\n"+address(2))))
+	launchAgain := o.keepDraft()
+	o.open()
+	link := o.link(0)
+	if launchAgain(); o.link(0) != link {
+		t.Error("a member has a second link, to a second roll")
 	}
 }

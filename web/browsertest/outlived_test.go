@@ -19,6 +19,9 @@ func TestTheModuleFindsAnElectionBesideOutlivedPolls(t *testing.T) {
 		await (await organiser.election((await launch())[0])).cancel();
 		const polls = await launch();
 		await organiser.cancel(polls[1]);
-		while (await organiser.election(polls[1]).then(() => true, ({ reason }) => reason !== "Gone")) await new Promise((resolve) => setTimeout(resolve, 200));
+		for (const began = Date.now(); await organiser.election(polls[1]).then(() => true, ({ reason }) => reason !== "Gone"); ) {
+			assert.ok(Date.now() - began < 180_000, "the cancelled contest's details never go");
+			await new Promise((resolve) => setTimeout(resolve, 200));
+		}
 		assert.deepEqual((await organiser.election(polls[0])).polls, polls);`)
 }

@@ -24,12 +24,13 @@ func TestAnOpenElectionOutlastsCancelledPollsThatAreLikeItsOwn(t *testing.T) {
 	u.Write("election.yaml", strings.Replace(twoSeats, "members.csv", fmt.Sprint(typo.Roll), 1))
 	polls := u.ask("election create election.yaml --min-ballots 1").Polls
 	u.Run(fmt.Sprint("poll cancel ", polls[0]))
-	for {
+	for began := time.Now(); ; time.Sleep(200 * time.Millisecond) {
 		said, _ := u.Command(t.Context(), fmt.Sprint("election show ", polls[0])).CombinedOutput()
 		if strings.Contains(string(said), "retention") {
 			break
+		} else if time.Since(began) > 3*time.Minute {
+			t.Fatalf("the cancelled contest's details never go: %s", said)
 		}
-		time.Sleep(200 * time.Millisecond)
 	}
 
 	if shown := u.ask("election extend %d --closes 50h", polls[2]); !slices.Equal(shown.Polls, polls) || shown.Contests[0].Stage != "Failed" {
