@@ -29,6 +29,9 @@ func (d *Desk) readLedgerRoll(ctx context.Context, c *client.Client, p *Poll) er
 		if p.Standing != nil && proved.Revision < l.Revision { // from a gateway that is behind, since a reset ends such a roll
 			return nil
 		}
+		if p.Standing != nil && p.Standing.HistoryFrom != nil { // one that version 4.0 kept reaches to the last revision that it read
+			p.SetHistorySpan(p.HistorySpan())
+		}
 		l.Revision, l.Size, l.Digest, l.Generations = proved.Revision, proved.Size, proved.ListDigest, proved.Generations
 		if p.Standing != nil {
 			p.Standing.ProxiesEndMs = proved.ProxiesEndMs

@@ -60,9 +60,7 @@ func (d *Desk) MarkLeavers(ctx context.Context, front string, revision uint64) (
 			return 0, err
 		}
 		err := d.db.Change(front, func(tx *store.Tables, p *Poll) error {
-			if p.Standing.HistoryFrom == nil {
-				p.Standing.HistoryFrom = &change.Follows
-			}
+			p.NoteInHistory(change.Follows)
 			p.Ledger.Note(change, rollchange.Raised(some))
 			return tx.Members.Put(p, some)
 		})

@@ -49,6 +49,8 @@ type holders struct {
 	// proxiesEndMs is as of a revision of the roll.
 	proxiesEndMs int64
 	revision     uint64
+	// history is nil unless it has a change. Its rows outlast the restore.
+	history *rollchange.Span
 }
 
 // spareHolders returns them by their poll's passKey.
@@ -59,6 +61,9 @@ func spareHolders(tx *store.Tables) (map[string]holders, error) {
 	for _, p := range polls {
 		if err == nil && p.IsRoll && p.Number != 0 {
 			h := holders{former: p.Standing.Former, proxiesEndMs: p.Standing.ProxiesEndMs, revision: p.Ledger.Revision}
+			if p.Standing.HistoryFrom != nil {
+				h.history = new(p.HistorySpan())
+			}
 			h.voters, err = tx.Members.List(p, store.Changed(p))
 			all[passKey(p)] = h
 		} else if err == nil && p.Job.Spec() != nil && p.Standing == nil {
@@ -75,6 +80,9 @@ func spareHolders(tx *store.Tables) (map[string]holders, error) {
 func keepHolders(tx *store.Tables, p *store.Poll, h holders) error {
 	if p.Standing != nil {
 		p.Standing.Former.Add(h.former)
+		if h.history != nil {
+			p.SetHistorySpan(h.history.Joined(p.HistorySpan()))
+		}
 		if h.revision > p.Ledger.Revision {
 			p.Standing.ProxiesEndMs = h.proxiesEndMs
 		}

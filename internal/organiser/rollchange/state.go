@@ -44,8 +44,9 @@ type Standing struct {
 	ProxiesEndMs int64  `json:"proxies_end_ms,omitempty"`
 	// LeaversDated says that the history has those whom version 3.0 removed.
 	LeaversDated bool `json:"leavers_dated,omitempty"`
-	// HistoryFrom is the revision since which the history has every change. It is nil until that has one.
+	// HistoryFrom and HistoryTo are the history's [Span]. They are nil until that has a change, and version 4.0 kept only the first.
 	HistoryFrom *uint64 `json:"history_from,omitempty"`
+	HistoryTo   *uint64 `json:"history_to,omitempty"`
 }
 
 // IsBeingAmended reports whether a standing roll's change is under way.

@@ -24,9 +24,9 @@ func (t History) Note(p *Poll, change *rollchange.Change, members []Member, hasM
 		revision = change.Follows + 1
 	}
 	if hasMissed || change == nil {
-		p.Standing.HistoryFrom = &revision
-	} else if p.Standing.HistoryFrom == nil {
-		p.Standing.HistoryFrom = &change.Follows
+		p.SetHistorySpan(rollchange.Span{From: revision, To: revision})
+	} else {
+		p.NoteInHistory(change.Follows)
 	}
 	insert, err := t.s.Prepare(`INSERT OR IGNORE INTO history
 		SELECT ?1, ?2, (SELECT ifnull(max(until), 0) FROM history WHERE registrar = ?1 AND id = ?2 AND until < ?3), ?3, ifnull(weight, 0), ifnull(grouping, '')
@@ -131,7 +131,7 @@ func (p *Poll) lastRevision() uint64 {
 
 // LacksHistory reports whether the roll was changed after a poll's launch by version 3.0, or by another copy of the store.
 func (p *Poll) LacksHistory() bool {
-	return p.Job.Spec().GetRollRevision() < *cmp.Or(p.Standing.HistoryFrom, &p.Ledger.Revision)
+	return !p.KnowsMembersAt(p.Job.Spec().GetRollRevision())
 }
 
 // shiftsByLog adds what the log shows: whoever voted was a voter, and whoever got a number after the close was none.

@@ -39,7 +39,10 @@ func (t Files) StruckOff(poll string) (serials []uint32, _ error) {
 
 // MembersAt returns everyone, with the weights and groups that they had at a revision of the roll. Those who were no members then weigh 0.
 func (t History) MembersAt(p *Poll, revision uint64) ([]Member, error) {
-	if revision < *cmp.Or(p.Standing.HistoryFrom, &p.Ledger.Revision) {
+	if revision > p.Ledger.Revision {
+		return nil, problem.Problem("The roll has not been read since the close yet. Try again in a moment.")
+	}
+	if !p.KnowsMembersAt(revision) {
 		return nil, problem.Problem("The roll has been changed from another copy since the close, so this one cannot tell who were its members then. Use that copy.")
 	}
 	members, err := Members(t).List(p, Everyone)

@@ -1,0 +1,38 @@
+package organiser
+
+import (
+	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+)
+
+func TestARestoreKeepsTheHistoryThatTheConsoleHad(t *testing.T) {
+	inClub(t, func(o *office, _ *bubble.Network) {
+		front := o.makeRollCalmly()
+		o.stop()
+		restore := o.backUp()
+		o.must(o.AmendMember(o.Context(), front, 1, nil))
+		restore()
+		o.must(o.Refresh(o.Context(), front))
+		p, err := o.db.Polls.Get(front)
+		o.must(err)
+		if members, err := o.db.History.MembersAt(p, 0); err != nil || members[1].Weight != 1 {
+			o.Errorf("before one left, the members were %+v: %v", members, err)
+		}
+	})
+}
+
+func TestACopyThatMissedAMemberLeavingAndReturningKnowsThatItDid(t *testing.T) {
+	inClub(t, func(o *office, _ *bubble.Network) {
+		front := o.makeRollCalmly()
+		o.must(o.AmendMember(o.Context(), front, 2, nil))
+		restored := o.elsewhere()
+		o.must(o.AmendMember(o.Context(), front, 1, nil))
+		o.must(o.AddVoter(o.Context(), front, member("Bo", "bo@example.org")))
+		o.must(restored.Refresh(o.Context(), front))
+		p, err := restored.db.Polls.Get(front)
+		o.must(err)
+		_, err = restored.db.History.MembersAt(p, 2)
+		o.refused(err, "another copy")
+	})
+}
