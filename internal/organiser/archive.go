@@ -171,6 +171,17 @@ func (d *Desk) openArchive(path string, p *Poll) (*zip.ReadCloser, error) {
 	return archive, nil
 }
 
+// IsArchiveOf reports whether a file is an archive of a poll as it has ended, and not as it had before a reset.
+func IsArchiveOf(path string, job *api.Job) bool {
+	archive, err := zip.OpenReader(path)
+	if err != nil {
+		return false
+	}
+	defer archive.Close()
+	saved, err := recordIn(archive)
+	return err == nil && saved.Id == job.Id && saved.GetFinal().GetTimeMs() == job.GetFinal().GetTimeMs()
+}
+
 func recordIn(archive fs.FS) (*api.Job, error) {
 	file, err := archive.Open(pollFile)
 	if err != nil {

@@ -29,9 +29,9 @@ func (d *Desk) findArchivesAgain() {
 	}
 }
 
-// findArchive makes a complete poll's record name the best of its files, once.
+// findArchive makes an ended poll's record name the best of its files, once.
 func (d *Desk) findArchive(p *Poll) {
-	if _, done := d.archivesSought.Load(p.ID); done || p.Stage() != Complete {
+	if _, done := d.archivesSought.Load(p.ID); done || !hasArchive(p) {
 		return
 	}
 	if found := d.archiveOnDisk(p); found == p.Archive || d.noteArchive(p, found) == nil {

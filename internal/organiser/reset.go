@@ -43,6 +43,9 @@ func (d *Desk) forgetLost(c *client.Client, p *Poll) (*Poll, error) {
 			return nil
 		}
 		p.Batches, p.NextLeaf, p.Marked, p.HasResult = 0, 0, 0, false
+		if p.PartOf != "" { // whose election needs the archive of its new end. The old file stays in the folder
+			p.Archive = Archive{}
+		}
 		p.Trouble = "The network was reset. Checking what became of this poll."
 		if err := tx.Turnout.Clear(p.ID); err != nil {
 			return err

@@ -16,6 +16,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client/election"
+	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/resultview"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
@@ -38,6 +39,10 @@ short, run it again: it saves those that the folder lacks, and replaces none.`,
 		failure := election.EachPoll(ctx, r.Contests, 1, func(ctx context.Context, place int, job *api.Job) error {
 			path := filepath.Join(v.Folder, fmt.Sprintf("poll-%d.zip", job.Id))
 			if command.CheckAbsent(path) != nil {
+				if !organiser.IsArchiveOf(path, job) {
+					return command.WithHint(command.Usagef("%s is not an archive of poll %d as the network now has it, as can be after a reset", path, job.Id),
+						"move it elsewhere, and export again")
+				}
 				v.Kept = append(v.Kept, path)
 				return nil
 			}
@@ -67,7 +72,7 @@ type exportView struct {
 	resultview.ElectionName
 	Folder string   `json:"folder"`
 	Files  []string `json:"files"`
-	// Kept were there already, and were not looked at.
+	// Kept were there already.
 	Kept []string `json:"kept,omitempty"`
 }
 

@@ -132,6 +132,8 @@ func TestAWholeElectionEqualsASeparateCount(t *testing.T) {
 	u.Refused(command.ExitUnavailable, `"Seat for the North" is missing`, "election audit saved")
 	u.Refused(command.ExitUnavailable, "The audit is incomplete", "election certificate saved")
 	u.Says(fmt.Sprintf("election export %d -o saved", id), "Saved 1 of")
+	u.Write(fmt.Sprintf("saved/poll-%d.zip", made.Polls[1]), u.Read(fmt.Sprintf("saved/poll-%d.zip", made.Polls[2])))
+	u.Refused(command.ExitUsage, "is not an archive of poll", fmt.Sprintf("election export %d -o saved", id))
 }
 
 func TestAConfirmationIsTruthfulAndNoAnswerStrays(t *testing.T) {
