@@ -57,6 +57,9 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A certificate hid that the meeting had no quorum](certificate-hid-a-lack-of-quorum.md)
 - [The weight cast was called the organiser's count](weight-cast-called-the-organisers-count.md)
 - [The module opened a lock from dealings whose proofs it had not checked](module-opened-a-lock-from-unproved-dealings.md)
+- [After a restore, paper went by the wrong members, or could not be added](restore-broke-the-history-for-paper.md)
+- [After a reset, a certificate named the archive of an undone result](certificate-named-an-undone-archive.md)
+- [A rerun wrote the links of a roll that a reset had closed](rerun-wrote-a-closed-rolls-links.md)
 - [A lost keys folder was written again with no warning](lost-keys-folder-mended-in-silence.md)
 - [A snapshot that nobody declares is not counted as a lost disk](undeclared-snapshot.md)
 - [Voters who came in a handover's pause got no ticket](handover-stops-tickets.md)

@@ -230,7 +230,7 @@ func (ec *electionCreation) create(ctx context.Context, s *command.Session) (err
 	if err = ec.provideRoll(ctx, s, saved, &v); err == nil {
 		err = ec.launchContests(ctx, s, &v)
 	}
-	if err != nil && !saved.IsEmpty() {
+	if err != nil && !saved.IsEmpty() && !errors.Is(err, errRollClosed) {
 		if !api.ReasonOf(err).Retryable() && command.Judge(err).Hint != "" {
 			return command.WithHint(err, "%s; then %s", command.Judge(err).Hint, finishLaunch)
 		}
@@ -246,9 +246,15 @@ const finishLaunch = "the launch is not finished: run the same command again, wh
 
 // provideRoll leaves the register open, and the links written.
 func (ec *electionCreation) provideRoll(ctx context.Context, s *command.Session, saved *paying.Launch, v *createdElectionView) (err error) {
-	if v.Roll, v.File = ec.file.RollID, ec.issuer.path; v.Roll != 0 {
+	if v.Roll, v.File = ec.file.RollID, ec.issuer.path; v.Roll == 0 {
+		v.Roll, err = ec.payForRoll(ctx, s, saved)
+	}
+	if err == nil {
+		err = ec.checkOpen(ctx, s, v.Roll)
+	}
+	if err == nil && ec.file.RollID != 0 {
 		err = ec.openRegister(ctx, s)
-	} else if v.Roll, err = ec.payForRoll(ctx, s, saved); err == nil {
+	} else if err == nil {
 		v.File = cmp.Or(v.File, fmt.Sprintf("roll-%d-credentials.csv", v.Roll))
 		var register standingRegister
 		if register, err = ec.enrol(ctx, s, v.Roll); err == nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/cli/paying"
 	"github.com/quorumglass/quorumglass/internal/display"
@@ -100,10 +101,28 @@ func (rc *rollCreation) run(ctx context.Context, s *command.Session, args []stri
 	if err != nil {
 		return err
 	}
+	if err := rc.checkOpen(ctx, s, id); err != nil {
+		return err
+	}
 	if err := rc.deliver(ctx, s, id); err != nil {
 		return command.WithHint(err, "roll %d is paid for; mend that, and run the command again: it writes the passes, and does not pay twice", id)
 	}
 	return payment.Conclude(ctx)
+}
+
+var errRollClosed = api.Refuse(api.Reason_REASON_TOO_LATE, "it was closed when the ledger was reset, so its links can vote in nothing")
+
+// checkOpen refuses a roll that an earlier run paid for, if a reset has closed it since. Later rolls are numbered on from the reset's time.
+func (rc *rollCreation) checkOpen(ctx context.Context, s *command.Session, id uint64) error {
+	ctx, cancel := s.Limit(ctx)
+	defer cancel()
+	if _, err := rc.client.Era(ctx); err != nil {
+		return err
+	}
+	if reset := rc.client.LastReset(); !reset.IsZero() && id <= uint64(reset.UnixMilli()) {
+		return command.WithHint(fmt.Errorf("roll %d: %w", id, errRollClosed), "make a new roll, with another --reference, and send out new links")
+	}
+	return nil
 }
 
 // isUnlike reports whether a roll's register shows that it shares under half of its members with these, and these with it.
