@@ -729,6 +729,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Shares that changed hands voted twice](shares-voted-twice.md)
 - [A roll's change was left half made](roll-change-half-made.md)
 - [Holders of proxies were cut off with no warning](proxies-were-cut-off.md)
+- [After a restore, a leaver who had voted could come back as a newcomer](restored-store-forgot-a-voter.md)
 
 ## Reviews of the fixes
 

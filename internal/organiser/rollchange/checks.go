@@ -117,6 +117,15 @@ func (d *draft) checkEndsFew() error {
 // checkRoom refuses more than an open poll counts, since whoever voted last would be turned away. One who leaves may have voted, and so frees none.
 func (d *draft) checkRoom(p OpenPoll) (all organising.Size, _ error) {
 	present := roll.Admitted(d.heads.crowds, p.Spec).Size()
+	for _, moved := range p.Shifts { // a poll that another copy of the store launched has nothing Admitted
+		now := moved.Now.Weight
+		if !moved.Now.IsAdmitted(p.Spec) {
+			now = 0
+		}
+		if present.Weight += moved.Then.Weight - min(now, moved.Then.Weight); now == 0 && moved.Then.Weight > 0 {
+			present.Voters++
+		}
+	}
 	taken := organising.Size{Voters: max(p.Admitted.Voters, p.Counted, present.Voters), Weight: max(p.Admitted.Weight, present.Weight)}
 	all = taken
 	for _, c := range d.changes {
