@@ -6,7 +6,7 @@
 
 **Cause.** A change is one write, and then one for each open contest's size. Only the first was in the unsettled error, and an error of the others was returned as the change's.
 
-**Fix.** The sizes and the new seat are planned before the write, and are saved with it. A first try and `settle` take the same path. Once the change is made, the only error is an unsettled one with that same write. What is owed is also paid at the next change, and a size that a later change has overtaken is set at the roll's present revision. Ending over a thousand proxies takes several writes too, and settling one ends the rest.
+**Fix.** The sizes and the new seat are planned before the write, and are saved with it. A first try and `settle` take the same path. Once the change is made, the only error is an unsettled one with that same write. What is owed is also paid at the next change, and a size that a later change has overtaken is set at the roll's present revision. A tester of version 4.0 found that two changes side by side lost a size, or confirmed an old one; the sizes are now set within the change's turn. Ending over a thousand proxies takes several writes too, and settling one ends the rest.
 
 The console calls a change done once the roll has it, and sets the sizes by itself. A restored store that catches up with a change now sets them too.
 

@@ -128,6 +128,18 @@ const cases = {
     await wantVoters(5);
   },
 
+  async "a size is set though another program changes the roll first"(connecting) {
+    const { organiser, roll, voters, polls: [, south] } = await elect(connecting, [1, 1, 1, 1]);
+    const rival = await (await connectOrganiser(connecting)).roll(roll.id);
+    let [isProved, overtaking] = [false, undefined];
+    await meddling.run(async (url, pass) => {
+      isProved ||= url.endsWith("/GetLeaves");
+      if (isProved && url.endsWith("/Submit")) await (overtaking ??= meddling.exit(() => rival.replace(0)));
+      return pass();
+    }, () => roll.enlarge({ voters: [...voters, { group: "South" }] }));
+    assert.equal((await organiser.status(south)).voters, 3);
+  },
+
   async "more proxies than one write holds are all ended"(connecting) {
     const organiser = await connectOrganiser(connecting);
     const roll = await organiser.roll(await organiser.createRoll({ voters: Array(1002).fill({}) }));

@@ -10,6 +10,9 @@ import { each, openingOf } from "./election.js";
 /** @typedef {{revision: number, voters: Record<number, number>}} Sizes has, by poll, how many voters some contests have at a revision of their roll. */
 /** @typedef {{rollRevision: number, size: number}} Count */
 
+/** How often a size is offered while other writers keep changing the roll. */
+const mostTries = 8;
+
 /** What a contest was last told. @type {(spec: {rollRevision?: string, electorate?: {size: number}}, counted?: {size?: number, rollRevision?: string}) => Count} */
 export function lastCount(spec, counted = { size: spec.electorate?.size, rollRevision: spec.rollRevision }) {
   return { rollRevision: Number(counted.rollRevision ?? 0), size: Number(counted.size ?? 0) };
@@ -25,15 +28,17 @@ export function owedCount(wanted, last, revision) {
 
 /** It is free, and safe to repeat. @type {(writer: Writer, registrar: Uint8Array, sizes: Sizes, options?: Retrying) => Promise<unknown>} */
 export function setSizes(writer, registrar, { revision, voters }, options) {
-  /** @type {(id: number, size: number) => Promise<void>} */
-  const setSize = async (id, size) => {
+  /** @type {(id: number, size: number, tries?: number) => Promise<void>} */
+  const setSize = async (id, size, tries = mostTries) => {
     if ((await openingOf(writer, id, options)).stage !== "Voting") return;
     const accounts = await writer.readTwo(async (call) => {
       const { job } = await call("GetJob", { id });
       return owedCount({ rollRevision: revision, size }, lastCount(job.requested.spec, job.roll?.electorate), Number(job.roll?.revision ?? 0));
     }, options);
     const owed = accounts.find(Boolean);
-    if (owed) await writer.make({ setElectorate: { job: id, registrar: toHex(getPublicKey(registrar)), ...owed } }, options, registrar);
+    if (!owed) return;
+    await writer.make({ setElectorate: { job: id, registrar: toHex(getPublicKey(registrar)), ...owed } }, options, registrar)
+      .catch((error) => (error.reason === "Stale" && tries > 1 ? setSize(id, size, tries - 1) : Promise.reject(error)));
   };
   // These say that it is set already, or a later change sets it, or the contest is not open.
   return each(Object.entries(voters), ([id, size]) => setSize(Number(id), size).catch((error) => ["Stale", "TooLate", "NotFound"].includes(error.reason) || Promise.reject(error)));

@@ -31,13 +31,20 @@ func Owed(wanted, last *api.ElectorateSet, present uint64) *api.ElectorateSet {
 	return &api.ElectorateSet{RollRevision: present, Size: max(wanted.Size, last.Size)}
 }
 
+// mostTries is how often a size is offered while other writers keep changing the roll.
+const mostTries = 8
+
 // Set tells the ledger, so that each contest's turnout is of the right number, and it can still close early. It is free, and safe to repeat.
 func (s Sizes) Set(ctx context.Context, c *organising.Client, payer, registrar ed25519.PrivateKey) error {
 	var all errgroup.Group
 	all.SetLimit(AtOnce)
 	for id, size := range s.Voters {
 		all.Go(func() error {
-			err := setSize(ctx, c, payer, registrar, id, &api.ElectorateSet{RollRevision: s.Revision, Size: size})
+			wanted := &api.ElectorateSet{RollRevision: s.Revision, Size: size}
+			err := setSize(ctx, c, payer, registrar, id, wanted)
+			for try := 1; try < mostTries && api.ReasonOf(err) == api.Reason_REASON_STALE; try++ {
+				err = setSize(ctx, c, payer, registrar, id, wanted)
+			}
 			switch api.ReasonOf(err) {
 			case api.Reason_REASON_STALE, api.Reason_REASON_TOO_LATE, api.Reason_REASON_NOT_FOUND:
 				return nil // it is set already, or a later change sets it, or the contest is not open
