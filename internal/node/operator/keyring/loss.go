@@ -3,6 +3,7 @@ package keyring
 import (
 	"errors"
 	"math"
+	"slices"
 )
 
 // LossMs returns the time of the latest loss after which any of the keys was made, or zero.
@@ -24,12 +25,9 @@ func (r *Ring) EraseBefore(lossMs int64) (erased int, err error) {
 			erased, err = erased+1, errors.Join(err, r.Erase(epoch))
 		}
 	}
-	for _, job := range r.Polls() {
-		if job <= uint64(lossMs) {
-			erased, err = erased+1, errors.Join(err, r.Forget(job))
-		}
-	}
-	return erased, err
+	lost := slices.DeleteFunc(r.Polls(), func(job uint64) bool { return job > uint64(lossMs) })
+	failures := sideBySide(len(lost), FilesAtOnce, func(i int) error { return r.Forget(lost[i]) })
+	return erased + len(lost), errors.Join(append(failures, err)...)
 }
 
 // Close clears the secrets from memory, and leaves their files. No copy must outlast a later ring's erasing.

@@ -36,28 +36,26 @@ func (r *Ring) Polls() []uint64 {
 // Keep syncs a job's opening to disk, unless it is there. The seat's epoch key
 // must still be held, since the opening inherits what that has answered.
 func (r *Ring) Keep(seat Seat, opening *bfv.Opening) error {
+	// An answer takes this lock too. So each is either there to be copied, or will find the opening.
+	defer r.jobs.lock(seat.Job)()
 	key := r.Pinned(seat)
 	if key == nil {
 		return ErrNoSecret
-	}
-	// An answer is recorded in the key's file first. So while this lock is held,
-	// each is either there to be copied, or will find the opening.
-	key.mu.Lock()
-	defer key.mu.Unlock()
-	switch {
-	case r.kept(seat) != nil:
+	} else if r.Keeps(seat) {
 		return nil
-	case key.prefix == nil:
-		return ErrNoSecret
 	}
-	k := r.newKept(seat, opening)
-	if answer, ok := key.answered[seat.Digest]; ok {
-		k.answered[seat.Digest] = answer
-	}
-	if err := r.Forget(seat.Job); err != nil { // a crash may have left half a file
+	total, answered, err := key.answerOf(seat.Digest)
+	if err != nil {
 		return err
 	}
-	err := k.create()
+	if err := r.forget(seat.Job); err != nil { // a crash may have left half a file
+		return err
+	}
+	k := r.newKept(seat, opening)
+	if answered {
+		k.answered[seat.Digest] = entry{total: total}
+	}
+	err = k.create()
 	if err != nil {
 		// A disk that failed the writing may have failed the shredding too, so this counts as a damaged file.
 		clear(k.prefix)
@@ -102,8 +100,11 @@ func (r *Ring) Keeps(seat Seat) bool { return r.kept(seat) != nil }
 func (r *Ring) Opening(seat Seat) (*bfv.Opening, error) { return r.kept(seat).opening() }
 
 // ReadBack is like Opening, but reads the disk: it returns what a restart would find.
+// It syncs the file too, since an epoch key is about to be erased on the strength of it.
 func (r *Ring) ReadBack(seat Seat) (*bfv.Opening, error) {
-	if !r.Keeps(seat) {
+	defer r.jobs.lock(seat.Job)()
+	held := r.kept(seat)
+	if held == nil {
 		return nil, ErrNoSecret
 	}
 	k, err := r.loadKept(seat.Job)
@@ -111,7 +112,28 @@ func (r *Ring) ReadBack(seat Seat) (*bfv.Opening, error) {
 		return nil, err
 	}
 	defer clear(k.prefix)
+	held.mu.Lock()
+	held.found = true
+	held.mu.Unlock()
+	if _, err := held.secure(); err != nil {
+		return nil, err
+	}
+	if err := held.inherit(r.Pinned(seat)); err != nil {
+		return nil, err
+	}
 	return k.opening()
+}
+
+// inherit records the epoch key's answer, if the opening has none. A power cut can
+// leave that so, if it comes between the writing of the file and its first sync.
+func (k *kept) inherit(key *Key) error {
+	if _, has, err := k.answerOf(k.digest); err != nil || has || key == nil {
+		return err
+	}
+	if total, answered, _ := key.answerOf(k.digest); answered {
+		return k.answer(k.digest, total)
+	}
+	return nil
 }
 
 func (k *kept) opening() (*bfv.Opening, error) {
@@ -128,6 +150,11 @@ func (k *kept) opening() (*bfv.Opening, error) {
 
 // Forget destroys a job's opening, if there is one. Only the log can show when that is safe.
 func (r *Ring) Forget(job uint64) error {
+	defer r.jobs.lock(job)()
+	return r.forget(job)
+}
+
+func (r *Ring) forget(job uint64) error {
 	r.giveUp(r.path(pollFormat, job))
 	r.mu.Lock()
 	k := r.openings[job]
@@ -145,16 +172,15 @@ func (r *Ring) Forget(job uint64) error {
 	return nil
 }
 
-// loadKept syncs the file too. Its writer may have died first, and an epoch key
-// is about to be erased on the strength of it.
+// loadKept only reads, since a start must not wait for a sync for each open poll.
 func (r *Ring) loadKept(job uint64) (*kept, error) {
 	path := r.path(pollFormat, job)
 	k, err := load(readFile, path, r.decodeKept)
 	if err != nil {
 		return nil, err
 	}
-	k.path = path
-	return k, k.sync()
+	k.path, k.found = path, true
+	return k, nil
 }
 
 func (r *Ring) decodeKept(contents []byte) (*kept, error) {
