@@ -137,6 +137,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 ## Mended
 
+- [Nearly full boxes never freed expired ballots](full-boxes-keep-expired-ballots.md)
 - [New polls, a restart or a handover silenced an operator whose disk was slow](keyring-syncs-silence-an-operator.md)
 - [A page's stubs waited in line behind its own look-ups](stubs-waited-behind-look-ups.md)
 - [Two timely voters could be refused after the close with no warning](refused-after-the-close-unwarned.md)

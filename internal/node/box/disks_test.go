@@ -176,3 +176,22 @@ func TestDisksAreFreedAfterTheRetention(t *testing.T) {
 		r.until("no box has it", func(context.Context) bool { return files() == "0 0 0" && r.fetch(data) == api.Reason_REASON_GONE })
 	})
 }
+
+// Nothing is logged after the poll's end, as when a full shard has every request refused.
+func TestNearlyFullDisksAreFreedWithNoLeafToShowTheTime(t *testing.T) {
+	run(t, tuned(func(t *box.Tunables) { t.SegmentAge = time.Second }), func(r *rig) {
+		p := r.request(10 * time.Second)
+		data := p.ballot(0, 0)
+		r.cast(1, 2, data)
+		ends := time.UnixMilli(p.wantCounts(1, 0, 0).Final.TimeMs).Add(retention)
+		for keeper := range uint32(3) {
+			r.disk(keeper + 1).Free.Store(disktest.Size / 15)
+		}
+		if time.Sleep(time.Until(ends.Add(-time.Second))); r.fetch(data) != 0 {
+			r.t.Fatal("the ballot went before its retention had ended")
+		}
+		r.until("no box has it", func(context.Context) bool {
+			return len(r.disk(1).Files(segments, ""))+len(r.disk(2).Files(segments, "")) == 0 && r.fetch(data) == api.Reason_REASON_GONE
+		})
+	})
+}

@@ -90,7 +90,7 @@ func (r *round) tend(ctx context.Context, job uint64) error {
 		return nil // the ledger has lost the poll, so nothing can show that its ballots may go
 	case err != nil:
 		return err
-	case r.o.store.Progress().TimeMs > max(r.keptUntil(record), r.o.era.LossMs+r.o.cfg.Genesis.RetentionMs):
+	case r.o.store.RetentionTime() > max(r.keptUntil(record), r.o.era.LossMs+r.o.cfg.Genesis.RetentionMs):
 		return r.shelf.Remove(job)
 	case r.outlived(record):
 		return nil

@@ -135,7 +135,7 @@ func (n News) Reach(job uint64, stage Stage) {
 	}
 }
 
-// End notes that a poll is final. The ballots that the box signed for are kept until a leaf is later than some time.
+// End notes that a poll is final. The ballots that the box signed for are kept until [Store.RetentionTime] is later than some time.
 func (n News) End(job uint64, keepUntilMs int64) {
 	poll, open := n.c.s.polls[job]
 	if !open {

@@ -74,6 +74,8 @@ type Store struct {
 	appenders        sync.WaitGroup
 
 	mu sync.Mutex
+	// notedMs is from [Store.NoteTime].
+	notedMs int64
 	state
 }
 

@@ -26,16 +26,16 @@ func (s *Store) Tidy(ctx context.Context) error {
 	s.mu.Lock()
 	now, expire, flush := uint64(s.position.TimeMs), s.marked && len(s.untaken) > 0, s.unflushed > maxUnflushed
 	s.mu.Unlock()
-	due := func(k []byte) bool { return numberAt(k, 0) < now }
+	before := func(ms uint64) func([]byte) bool { return func(k []byte) bool { return numberAt(k, 0) < ms } }
 
-	err := s.inStrides(ctx, numbered(tableEnds), due, func(ends []pair) (err error) {
+	err := s.inStrides(ctx, numbered(tableEnds), before(uint64(s.RetentionTime())), func(ends []pair) (err error) {
 		for _, end := range ends {
 			err = cmp.Or(err, s.release(ctx, end.key))
 		}
 		return err
 	})
 	if err == nil && expire {
-		err = s.editAll(ctx, numbered(tableExpiries), due, func(e *entry) {
+		err = s.editAll(ctx, numbered(tableExpiries), before(now), func(e *entry) {
 			if e.untaken() && uint64(e.ExpiresMs) < now { // it may just have been renewed, or taken
 				*e = entry{}
 			}
@@ -48,6 +48,21 @@ func (s *Store) Tidy(ctx context.Context) error {
 		return err
 	}
 	return s.compact(ctx)
+}
+
+// NoteTime notes a time that Q replicas have reached.
+func (s *Store) NoteTime(ms int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.notedMs = ms
+}
+
+// RetentionTime is the latest that is known to have passed. It ends the retention of polls that the log has
+// shown to be final. Only a leaf's time expires a ballot, since only that shows that the ledger has not taken it.
+func (s *Store) RetentionTime() (ms int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return max(s.position.TimeMs, s.notedMs)
 }
 
 // release carries out one key of tableEnds.
