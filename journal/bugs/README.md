@@ -732,6 +732,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A roll's change was left half made](roll-change-half-made.md)
 - [Holders of proxies were cut off with no warning](proxies-were-cut-off.md)
 - [After a restore, a leaver who had voted could come back as a newcomer](restored-store-forgot-a-voter.md)
+- [A member who was added from an unweighted motion got a hundredth of their weight](member-added-in-a-motion-loses-their-decimals.md)
 
 ## Reviews of the fixes
 

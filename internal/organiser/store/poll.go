@@ -137,8 +137,14 @@ func (p *Poll) HasClosed() bool { return p.Job.GetStage() > api.Stage_STAGE_VOTI
 // Closes is the present closing time.
 func (p *Poll) Closes() time.Time { return time.UnixMilli(p.Job.ClosesMs()) }
 
-// Form says how its roll holds weights and groups.
-func (p *Poll) Form() roll.Form { return roll.FormOf(p.Job.Spec()) }
+// Form says how its roll holds weights and groups. A poll that counts each member once has no decimals, though its standing roll may.
+func (p *Poll) Form() roll.Form {
+	form := roll.FormOf(p.Job.Spec())
+	if p.Standing != nil {
+		form.Decimals = p.Standing.Decimals
+	}
+	return form
+}
 
 // SetJob takes a later record of the poll.
 func (p *Poll) SetJob(job *api.Job) (err error) {
