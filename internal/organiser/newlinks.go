@@ -6,9 +6,9 @@ import (
 	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
 
-// deliverNewLinks comes after some members of a standing roll have been changed. Their links are mailed by the roll and by each
-// of its open elections, if those are inviting, and in any case to whoever was mailed the last. The others are noted as awaiting theirs.
-// A command writes them all to a file.
+// deliverNewLinks comes after some members of a standing roll have been changed. Their links are mailed by the roll or else its open
+// polls, and by each open election, if those are inviting, and in any case to whoever was mailed the last. The others are noted as
+// awaiting theirs. A command writes them all to a file.
 func deliverNewLinks(tx *store.Tables, front *Poll, changed []Member, areInFile bool) error {
 	recipient := func(v Member) uint32 {
 		if v.Proxy.Given {
@@ -24,7 +24,8 @@ func deliverNewLinks(tx *store.Tables, front *Poll, changed []Member, areInFile 
 	}
 	rows, err := tx.Polls.OnRoll(front)
 	for _, p := range rows {
-		if p.IsElection && p.Number != 0 && !p.HasClosed() {
+		sends := p.IsElection || (!p.IsRoll && !front.Inviting && !areInFile)
+		if sends && p.Number != 0 && !p.HasClosed() {
 			err = cmp.Or(err, tx.Messages.InviteNewLink(p, recipient(changed[0])))
 		}
 	}

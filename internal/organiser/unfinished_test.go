@@ -192,3 +192,22 @@ func TestNobodyWhoLeftBeforeTheCloseIsWaitedFor(t *testing.T) {
 		want(3, 6, 7)
 	})
 }
+
+func TestNewLinksFollowInvitationsThatWentFromARollsPoll(t *testing.T) {
+	inClub(t, func(o *office, _ *bubble.Network) {
+		front, ctx := o.makeRollCalmly(), o.Context()
+		o.openMotionWith(front, 0)
+		o.await(hasVoted(1))
+		o.stop()
+		o.must(o.db.Change(o.id, func(tx *store.Tables, p *Poll) error {
+			p.Inviting = true
+			return tx.Messages.QueueInvitations(p)
+		}))
+		o.wantMail(o.id, 1)
+		o.must(errors.Join(o.AmendMember(ctx, o.id, 1, new(rollchange.Renewal)), o.adding("Di", "di@example.org")))
+		o.wantMail(o.id, 1, 3)
+		o.must(o.Delegate(ctx, front, rollchange.Delegation{Giver: "Cy Lée", Holder: "ann@example.org"}))
+		o.wantMail(o.id, 0)
+		o.wantMail(front)
+	})
+}

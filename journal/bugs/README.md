@@ -733,6 +733,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Holders of proxies were cut off with no warning](proxies-were-cut-off.md)
 - [After a restore, a leaver who had voted could come back as a newcomer](restored-store-forgot-a-voter.md)
 - [A member who was added from an unweighted motion got a hundredth of their weight](member-added-in-a-motion-loses-their-decimals.md)
+- [Links that were sent from a roll's poll were never followed by new ones](poll-on-roll-mails-no-new-link.md)
 
 ## Reviews of the fixes
 

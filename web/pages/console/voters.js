@@ -78,9 +78,8 @@ export function votersTab({ poll, path, latest, detail }) {
 /** Says how a voter gets a new link. */
 async function next(path, email) {
   const poll = await get(path);
-  // The roll sends the new links, unless an election does.
-  const senders = poll.roll && !poll.is_roll ? [poll.is_election && poll, await get(`polls/${poll.roll}`)] : [poll];
-  const sender = senders.find((one) => one?.inviting || one?.messages?.waiting);
+  const senders = poll.roll && !poll.is_roll ? [poll, await get(`polls/${poll.roll}`)] : [poll];
+  const sender = senders.find((one) => one.inviting) ?? senders.find((one) => one.is_roll && one.messages?.waiting);
   return sender && email ? `Their invitation is waiting${whyWaiting(sender, await get("mail"))}` : "Find them in the list to hand over their link.";
 }
 
