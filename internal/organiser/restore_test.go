@@ -194,3 +194,15 @@ func TestAnOldBackupEndsNoProxiesWhoseEndWasPutOff(t *testing.T) {
 		}
 	})
 }
+
+func TestACopyThatCatchesUpGivesNoAccountALinkThatWasTakenFromIt(t *testing.T) {
+	twoComputers(t, func(desktop, old *office) {
+		door, ctx := old.doorTo(old.db.Path()), desktop.Context()
+		old.admits(door, visitor("thief", "ann@example.org"), 0)
+		desktop.must(desktop.Replace(ctx, desktop.id, 0, "ann@example.org"))
+		for _, o := range []*office{desktop, old} {
+			o.must(o.AmendMember(ctx, o.id, 0, &rollchange.Renewal{Weight: 2, VotesMayShow: true}))
+		}
+		old.admits(door, visitor("ann", "ann@example.org"), 0)
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // Signins ties each link to the account that first signed in for it.
@@ -98,8 +99,15 @@ func (t Signins) IsRenamed(p *Poll, member uint32) (bool, error) {
 // weight or group, or for a proxy's coming and going.
 func (t Signins) Keep(p *Poll, a *rollchange.Amendment, members []Member) error {
 	for _, v := range members {
+		last, err := one[uint32](t.s, "SELECT generation FROM members WHERE roll = ? AND serial = ?", p.rollID, v.Serial)
+		if err != nil {
+			return err
+		}
+		if next := records.NextGeneration(last, false); v.Generation != next && v.Generation != records.AsProxy(next) {
+			continue // another copy has made a link in between, perhaps to shut that account out
+		}
 		isReplaced := a.Remakes || (a.Replaces != nil && *a.Replaces == v.ID)
-		err := exec(t.s, `UPDATE signins SET generation = ?1 WHERE roll_number = ?2 AND serial = ?3 AND generation < ?1 AND generation = (
+		err = exec(t.s, `UPDATE signins SET generation = ?1 WHERE roll_number = ?2 AND serial = ?3 AND generation < ?1 AND generation = (
 				SELECT generation FROM members WHERE roll = ?4 AND serial = ?3 AND (name, email) = (?5, ?6) AND ?7 > 0
 					AND ((weight, grouping) != (?7, ?8) OR (NOT ?9 AND (?10 OR holder IS NOT NULL))))`,
 			v.Generation, p.Standing.Number, v.Serial, p.rollID, v.Name, v.Email, int64(v.Weight), v.Group, isReplaced, v.Proxy.Given)
