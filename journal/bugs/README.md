@@ -13,6 +13,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A voter with a ticket who falls silent early leaves no warning](silent-ticket-holder.md)
 - [A change from another device was lost unwarned](change-from-another-device.md)
 - [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
+- [A backlog near a close starves its own ballots](backlog-near-a-close.md)
 - [One poll's opening rush shut out others' voters, with no warning](opening-rush-left-no-warning.md)
 - [Gateways that lag get more requests, and so lag more](lag-feeds-itself.md)
 - [Replicas that restart together can take over 2 s to serve, and voters in line are lost](slow-restart-loses-voters.md)

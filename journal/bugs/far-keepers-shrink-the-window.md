@@ -31,3 +31,12 @@ Having all gateways drain together at set times would tell distance from congest
 **What is left.** If a path slows to over W during a backlog, the window stays at its least until the backlog has gone.
 
 **Tests.** `TestFarLinksAndSlowDisksLeaveTheBoxesBusy` fails without the fix. `TestGatewaysDoNotOutbidEachOtherAtABusyShard` fails with the second option.
+
+**On real processes.** Three runs each, in turns, beside five other runs on one machine of 32 cores whose host took up to a tenth of its time. The share of a ramp's best rate was not measured.
+
+| Voters lost | Version 4.0 | Now | Longest wait now |
+|---|--:|--:|--:|
+| Keepers 300 ms away, 9,000 voters in 20 s | 1,118; 1,309; 1,782 | 0; 0; 0 | 11 to 21 s |
+| Syncs of 300 ms, 6,000 voters in 20 s | 1,378; 1,797; 1,391 | 0; 0; 0 | 15 to 19 s |
+
+Receipts keep up with the voters after about 5 s, in which the window and the link's allowance grow. Those who are paused in those seconds have the longest waits.

@@ -16,3 +16,5 @@ So once a poll has outlived its usual last moment, the gateway adds the latest o
 **What is left.** A gateway that has fallen behind still goes by its pace, so its pauses can pass the last moment. It could not answer those voters sooner without starving its ballots.
 
 **Tests.** `TestPausesThatAnOutageBeganEndBeforeTheLastMoment` loses 3,901 of 12,000 without the fix. `TestTheTimeLeftAllowsForAnOutageOnceTheSealHas` has the second part.
+
+**On real processes.** Three runs each, in turns, beside five other runs on one machine of 32 cores whose host took up to a tenth of its time. Version 4.0 lost 0, 2,391 and 1,578 of 12,000. Now nobody is lost, and the last receipt comes over 10 s before the last moment.

@@ -14,3 +14,6 @@ A page is read only beside a question, so a poll with a million rows and few vot
 **Cost.** After a restart, Q replicas each send up to a page of rows for each question, eight pages at a time.
 
 **Test.** `TestARestartedGatewayReadsWhoHasVotedOnce`, also with each replica in turn hiding the rows.
+
+**On real processes,** with 35,000 voters at 1,000 a second and the gateways on one core. Three runs each, in turns, beside five other runs on one machine of 32 cores whose host took up to a tenth of its time. Nobody was lost in three runs, and the median wait was 5.4, 4.5 and 1.8 s.
+Two runs of version 4.0 did not start, and the third lost 15, with a median of 5.7 s. The core was full in all, and the host's noise was as large as the difference. So the gain in rate has yet to be measured, against a run with no restart.

@@ -56,7 +56,7 @@ type queued struct {
 func (g *gateway) openDesk() {
 	hasRoom := func(id uint64) bool { return g.w.now-g.inTouch < intake.W && g.queue.HasRoom(g.lineOf(g.w.pollOf(id))) }
 	g.core = awaited.New(awaited.Config{Voters: 1 << 17, Standstill: 2 * beatEvery, HasRoom: hasRoom, Ask: g.ask})
-	g.queue = queue.New[*queued](queue.Config{Ballots: g.w.Line, Bytes: g.w.Line, Backlog: time.Second, Burst: min(g.w.Line, 64), Closed: g.core.Closed, Behind: func() bool { return false }})
+	g.queue = queue.New[*queued](queue.Config{Ballots: g.w.Line, Bytes: g.w.Line, Backlog: time.Second, Burst: min(g.w.Line, 64), Closed: g.core.Closed, Behind: func() bool { return false }, Swamped: func() bool { return false }})
 }
 
 func (g *gateway) lineOf(p *poll) queue.Poll { return queue.Poll{ID: p.job, Shard: p.shard()} }

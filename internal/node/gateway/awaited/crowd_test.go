@@ -18,7 +18,7 @@ func playOutage(grace time.Duration) (last time.Duration) {
 	)
 	at := func(steps int) time.Time { return time.UnixMilli(closeMs).Add(time.Duration(steps-closes) * step) }
 	core := New(Config{Voters: 1 << 17, Standstill: time.Second, HasRoom: func(uint64) bool { return false }, Ask: func(Voter) {}})
-	q := queue.New[Voter](queue.Config{Ballots: 1 << 14, Bytes: 1, Backlog: time.Second, Burst: 128, Closed: core.Closed, Behind: func() bool { return false }})
+	q := queue.New[Voter](queue.Config{Ballots: 1 << 14, Bytes: 1, Backlog: time.Second, Burst: 128, Closed: core.Closed, Behind: func() bool { return false }, Swamped: func() bool { return false }})
 	for id := range int64(polls) {
 		core.SetTerms(uint64(id), Terms{ClosesMs: closeMs + id/closing*time.Hour.Milliseconds(), Whole: true})
 	}

@@ -169,6 +169,26 @@ func TestBugSmallPollsWaitBehindAHotOnesHandshakes(t *testing.T) {
 }
 
 // Voters come at 70% of what these gateways can take. If each replaced a stub that was unread after 30 s, none would hear an answer.
+// lateCrowd is 20,000 voters who come in 5 s to twelve slow gateways, and have 110 s.
+func lateCrowd(closes time.Duration) crowd.Outcome {
+	costs := crowd.Apart.Times(12)
+	costs.Handshake = 0
+	poll := crowd.Poll{Voters: 20000, PerSecond: 4000, Closes: closes, Grace: 110*second - closes}
+	return crowd.Case{Polls: []crowd.Poll{poll}, Gateways: 12, Costs: costs, Lasts: 110 * second}.Play()[0]
+}
+
+func TestABacklogThatIsFarFromACloseDrains(t *testing.T) {
+	t.Parallel()
+	wantAllCounted(t, lateCrowd(100*second))
+}
+
+func TestBugABacklogNearACloseStarvesItsBallots(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	wantAllCounted(t, lateCrowd(10*second))
+}
+
 func TestGatewaysThatAreHalfAMinuteBehindCatchUp(t *testing.T) {
 	t.Parallel()
 	o := crowd.Case{

@@ -1,0 +1,36 @@
+package queue
+
+import "testing"
+
+func newSwampedQueue() *Queue[uint64] {
+	q, always := newQueue(1000, 64), func() bool { return true }
+	q.cfg.Behind, q.cfg.Swamped = always, always
+	return q
+}
+
+func TestASwampedGatewayGivesRoomInProportionToWhatItReads(t *testing.T) {
+	for _, stubs := range []int{80, 8000} {
+		q, rooms := newSwampedQueue(), 0
+		for range stubs {
+			if q.Read(); q.Offer(Poll{ID: 1}) {
+				rooms++
+			}
+		}
+		if small := q.Offer(Poll{ID: 2}); rooms != stubs/roomEvery || !small {
+			t.Errorf("%d of %d stubs had room, and that a small poll then has is %v", rooms, stubs, small)
+		}
+	}
+}
+
+func TestASwampedGatewayRefusesFewerUploads(t *testing.T) {
+	q, taken := newSwampedQueue(), 0
+	for ; q.Admits(Poll{ID: 1}) == nil; taken++ {
+		push(t, q, 1, 1, 1)
+	}
+	if taken != overdueBursts*64 {
+		t.Errorf("it took %d", taken)
+	}
+	if err := q.Admits(Poll{ID: 2}); err != nil {
+		t.Errorf("a small poll then got %v", err)
+	}
+}
