@@ -307,7 +307,8 @@ func checkNotCut(node *yaml.Node, key string) error {
 var bareInteger = regexp.MustCompile(`^(0|-?[1-9]\d*)$`)
 
 // checkNoSplitNumber refuses a comma between two digits, as in [$1,500, $2,750], which may be within a number or between
-// two. Only a list of bare integers in order, with no space after any comma, as [10,20,50], is taken as it stands.
+// two. Only a list of bare integers in order, with no space after any comma, as [10,20,50], is taken as it stands,
+// and only if no item could be the thousands' end of the one before, as in [5,250,500].
 func checkNoSplitNumber(items []*yaml.Node) error {
 	var split *yaml.Node
 	var text string
@@ -315,7 +316,7 @@ func checkNoSplitNumber(items []*yaml.Node) error {
 	for i := 1; i < len(items); i++ {
 		left, right := items[i-1], items[i]
 		isTight := left.Style == 0 && right.Style == 0 && left.Line == right.Line && right.Column == left.Column+utf8.RuneCountInString(left.Value)+1
-		isBare = isBare && isTight && bareInteger.MatchString(left.Value) && bareInteger.MatchString(right.Value)
+		isBare = isBare && isTight && bareInteger.MatchString(left.Value) && bareInteger.MatchString(right.Value) && len(right.Value) != len("500")
 		last, _ := utf8.DecodeLastRuneInString(left.Value)
 		first, _ := utf8.DecodeRuneInString(right.Value)
 		if split == nil && isTight && unicode.IsDigit(last) && unicode.IsDigit(first) {
