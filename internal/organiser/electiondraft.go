@@ -217,6 +217,9 @@ func (d *Desk) reviewElection(ctx context.Context, c *client.Client, key ed25519
 	if !draft.Closes().After(time.Now()) {
 		return nil, Problem("The closing time has passed. Choose a later one.")
 	}
+	if len(draft.Slips) > 0 {
+		return nil, problemf("%s Correct those members, or add their group to a contest. If they are meant to have none, tick “Some groups have no contest of their own” under Contests.", sentence(strings.Join(draft.Slips, "; ")))
+	}
 	quotes, err := draft.Quote(ctx, organising.New(c))
 	if err != nil {
 		return nil, explainContests(err, "")

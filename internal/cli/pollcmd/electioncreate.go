@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -142,6 +143,10 @@ func (ec *electionCreation) draft(ctx context.Context, s *command.Session, now t
 }
 
 func (ec *electionCreation) quote(ctx context.Context, s *command.Session, d *election.Draft) (v electionQuoteView, quotes election.Quotes, err error) {
+	if len(d.Slips) > 0 {
+		return v, nil, command.WithHint(command.Usagef("%s: %s", ec.file.path, strings.Join(d.Slips, "; ")),
+			"mend the roll, or name such a group in a contest's for:; if its members are meant to have no such contest, give --leave-groups-out")
+	}
 	s.WarnIfToy(ec.client.Genesis())
 	ctx, cancel := s.Limit(ctx)
 	defer cancel()

@@ -17,6 +17,7 @@ import (
 type electionFile struct {
 	pollFlags `yaml:",inline"`
 	Contests  []plan.WrittenContest `yaml:"contests"`
+	LeavesOut bool                  `yaml:"leave-groups-out"`
 
 	path string
 }
@@ -34,6 +35,9 @@ func (f *electionFile) addFlags(flags *pflag.FlagSet) {
 	// Lets members vote on paper too. Off, because nobody then wins until the paper is added, and those totals are not proved.
 	// Turn it on if some members have no way to vote online (journal/paper.md).
 	flags.BoolVar(&f.Paper, "paper", false, `take paper ballots too, which "election paper" adds after the close`)
+	// Settles a doubt; there is no gain to measure. Off, because members with a blank or misspelt group would lack their seat's vote.
+	// Turn it on when a refusal names groups that rightly have no contest (journal/bugs/misspelt-region-lost-its-seat.md).
+	flags.BoolVar(&f.LeavesOut, "leave-groups-out", false, "the groups that no contest names are meant to have none, even if they look blank or misspelt")
 }
 
 func (f *electionFile) load(path string, flags *pflag.FlagSet) (*plan.Election, error) {
@@ -64,7 +68,7 @@ func (f *electionFile) load(path string, flags *pflag.FlagSet) (*plan.Election, 
 	if f.WeightColumn == roll.None {
 		shared.WeightColumn = roll.None
 	}
-	e := &plan.Election{Title: f.Title, Description: f.Description}
+	e := &plan.Election{Title: f.Title, Description: f.Description, LeavesOut: f.LeavesOut}
 	for _, written := range f.Contests {
 		contest, err := written.In(shared)
 		if err != nil {

@@ -21,6 +21,8 @@ import (
 type Election struct {
 	Title, Description string
 	Contests           []Contest
+	// LeavesOut says that the groups which no contest names are meant to have none, even if they look like slips. It changes no request.
+	LeavesOut bool `json:"-"`
 }
 
 // A ContestError says which contest is at fault.
@@ -85,30 +87,13 @@ func (e *Election) Draft(whole Electorate, columns []string, now time.Time) (*el
 		r.Crowds = whole.Crowds
 		d.Requests, titles[organising.AsSeen(r.Spec.Title)] = append(d.Requests, r), true
 	}
-	d.LeftOut = leftOut(d.Requests, whole, columns)
+	for _, group := range leftOut(d.Requests, whole, columns) {
+		d.LeftOut = append(d.LeftOut, group.String())
+		if doubt := group.doubt(); doubt != "" && !e.LeavesOut {
+			d.Slips = append(d.Slips, doubt)
+		}
+	}
 	return d, nil
-}
-
-// leftOut is there because a blank or misspelt cell makes a group of its own, whose members would silently lack their seat.
-func leftOut(requests []election.Request, whole Electorate, columns []string) (warnings []string) {
-	named := make([][]uint32, len(whole.Roll.Breakdowns))
-	for _, r := range requests {
-		for _, limit := range r.Spec.GetElectorate().GetLimits() {
-			named[limit.Breakdown] = append(named[limit.Breakdown], limit.Groups...)
-		}
-	}
-	for at, breakdown := range whole.Roll.Breakdowns {
-		for group, name := range breakdown.Groups {
-			if named[at] == nil || slices.Contains(named[at], uint32(group)) {
-				continue
-			}
-			only := &api.Electorate{Limits: []*api.Electorate_Limit{{Breakdown: uint32(at), Groups: []uint32{uint32(group)}}}}
-			if members := roll.Admitted(whole.Crowds, &api.JobSpec{Breakdowns: whole.Roll.Breakdowns, Electorate: only}).Size().Voters; members > 0 {
-				warnings = append(warnings, fmt.Sprintf("no contest names the %s %q, which has %s", columns[at], name, display.Count(int(members), "member")))
-			}
-		}
-	}
-	return warnings
 }
 
 func (c Contest) request(whole Electorate, columns []string, now time.Time, in *api.Election) (r election.Request, err error) {

@@ -18,7 +18,7 @@ type Entry struct {
 
 // Election returns that of a console's draft, whose settings hold for each of its Contests.
 func (p Poll) Election() *Election {
-	e := &Election{Title: p.Title, Description: p.Description}
+	e := &Election{Title: p.Title, Description: p.Description, LeavesOut: p.LeavesOut}
 	for _, entry := range p.Contests {
 		c := Contest{Poll: entry.Poll, For: entry.For, GroupColumns: entry.ResultsBy, Spare: p.Spare}
 		own := &c.Poll

@@ -64,6 +64,8 @@ type Poll struct {
 	// Unweighted counts each member of a standing roll once, and Ungrouped gives no results by its groups.
 	Unweighted bool `yaml:"-" json:"unweighted,omitempty"`
 	Ungrouped  bool `yaml:"-" json:"ungrouped,omitempty"`
+	// LeavesOut is only in a console's draft of an election, and is that of the [Election].
+	LeavesOut bool `yaml:"-" json:"leaves_out,omitempty"`
 	// Contests are only in a console's draft of an election, which has no Questions.
 	Contests []Entry `yaml:"-" json:"contests,omitempty"`
 

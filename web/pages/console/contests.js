@@ -172,6 +172,7 @@ export async function contestsTab({ poll: { id, plan, versions }, path }) {
     h("div.stack", settingsCard(plan, changed, [
       roll.weighted && edit.tick("unweighted", "Count each member once, in every contest", ""),
       roll.weighted && edit.tick("votes_may_show", "Votes may show.", "Needed if the weights are unequal."),
+      roll.columns.length > 0 && edit.tick("leaves_out", "Some groups have no contest of their own.", "Needed only if the console asks about a group that looks blank or misspelt."),
       edit.tick("paper", "Take paper ballots too.", "You add them after the close. It needs every question to be a pick or a motion."),
     ]), languagesCard(plan, path, changed)));
 }

@@ -20,6 +20,8 @@ type Draft struct {
 	Requests           []Request
 	// LeftOut says which groups no contest is for, of a column by which some are limited.
 	LeftOut []string
+	// Slips says so of those among them that look like blank or misspelt cells. No launch should begin while there are any.
+	Slips []string
 }
 
 // A Request is that of one contest. Its Spec has its roll and any electorate, and is sized by its Voters.
