@@ -1,6 +1,7 @@
 package organiser
 
 import (
+	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
@@ -17,6 +18,24 @@ func (r *Register) Columns() (roll.Columns, error) {
 		return roll.Columns{}, err
 	}
 	return *p.Columns, nil
+}
+
+// Earlier returns the roll, for reading a later file. The columns are its own.
+func (r *Register) Earlier(columns roll.Columns) *roll.Earlier {
+	return r.earlierRoll(r.ID, columns, r.decimals)
+}
+
+func (d *Desk) earlierRoll(id string, columns roll.Columns, decimals count.Decimals) *roll.Earlier {
+	return roll.NewEarlier(columns, decimals, func(see func(roll.Voter)) error {
+		p, err := d.db.Polls.Get(id)
+		if err != nil {
+			return err
+		}
+		for v := range d.db.Members.Each(p, &err) {
+			see(v.Voter)
+		}
+		return err
+	})
 }
 
 // IsWeighted reports whether any member's weight is other than 1.
@@ -42,5 +61,7 @@ func (d *Desk) columnsOf(front string) (none roll.Columns, _ error) {
 		return none, err
 	}
 	sheet.DropTitles()
-	return sheet.Columns(layoutOf(p.Reading)), nil
+	columns := sheet.Columns(layoutOf(p.Reading))
+	columns.AsShown = p.Reading.AsShown
+	return columns, nil
 }

@@ -46,6 +46,7 @@ func (d *Desk) Copy(id string) (string, error) {
 		}
 		if hasOutgrownItsFile(p, voters) {
 			file, copied.Reading = asFile(p.WithRecalled(voters), p.Form(), p.Reading.Layout)
+			copied.Reading.AsShown = p.Reading.AsShown
 		}
 		if err := tx.Polls.Put(copied); err != nil || file == nil {
 			return err

@@ -50,5 +50,5 @@ func guessReading(file string, sheet *roll.Sheet) Reading {
 	if layout.Name == 0 {
 		layout.Name, surname = surname, 0
 	}
-	return Reading{File: file, Layout: layout, Surname: surname}
+	return Reading{File: file, Layout: layout, Surname: surname, AsShown: true}
 }

@@ -41,6 +41,7 @@ func (d *Desk) SetReading(id string, reading Reading) error {
 		if reading.Digest = cmp.Or(reading.Digest, p.Reading.Digest); reading.Digest != p.Reading.Digest {
 			return Problem("Another file has been imported since, so your change was not saved. Reload this page.")
 		}
+		reading.AsShown = p.Reading.AsShown
 		p.Reading = reading
 		return nil
 	})
@@ -151,14 +152,19 @@ func readRoll(tx *store.Tables, p *Poll) (*Import, error) {
 	if err != nil {
 		return nil, err
 	}
-	return readSheet(sheet, p.Public), nil
+	return readSheet(sheet, p.Public, nil), nil
 }
 
-func readSheet(sheet *roll.Sheet, p store.Public) *Import {
+// readSheet is given the earlier roll if this is a later file of one.
+func readSheet(sheet *roll.Sheet, p store.Public, earlier *roll.Earlier) *Import {
 	const shown = 5
 	layout := layoutOf(p.Reading)
 	if layout.Header { // or else what looks like a title may be a voter
 		sheet.DropTitles()
+	}
+	if !p.Reading.AsShown { // its draft must give the voters that it gave, or an earlier launch of it would not be found
+		sheet.DropFormats(layout)
+		layout.ByFirstRow = func(roll.Voter) bool { return true }
 	}
 	in := new(Import)
 	for _, row := range sheet.Rows[:min(shown, len(sheet.Rows))] {
@@ -187,11 +193,17 @@ func readSheet(sheet *roll.Sheet, p store.Public) *Import {
 	if chosen := p.Reading.WeightDecimals; chosen != nil {
 		layout.Decimals = min(*chosen, roll.MaxDecimals)
 	}
+	if layout.AddUp = p.Reading.AddUpWeights; earlier != nil {
+		var err error
+		if layout, err = earlier.Follow(sheet, layout); err != nil {
+			in.Faults = []Fault{{What: Explain(err)}}
+			return in
+		}
+	}
 	if doubt := sheet.MarkDoubt(layout); doubt != nil { // no weight is known until that is settled
 		in.Doubts = append(in.Doubts, doubt...)
 		return in
 	}
-	layout.AddUp = p.Reading.AddUpWeights
 	written := sheet.Decimals(layout)
 	if layout.Decimals = min(layout.Decimals, written); layout.Decimals < written {
 		in.Warnings = append(in.Warnings, fmt.Sprintf("The weights have up to %d decimals, and are rounded to %d.", written, layout.Decimals))

@@ -97,7 +97,9 @@ func (d *Desk) wholeRoll(front string, content []byte, consent rollchange.Consen
 	if p.Reading, err = readingLike(p.Reading, sheets[0], sheets[1]); err != nil {
 		return request, err
 	}
-	in := readSheet(sheets[1], p.Public)
+	earlier := d.earlierRoll(front, roll.Columns{DecimalMark: p.Reading.DecimalMark, AsShown: p.Reading.AsShown}, p.Standing.Decimals)
+	p.Reading.DecimalMark = ""
+	in := readSheet(sheets[1], p.Public, earlier)
 	switch {
 	case len(in.Faults) > 0 && in.Faults[0].Row.Number == 0:
 		return request, Problem(in.Faults[0].What)
@@ -133,9 +135,6 @@ func readingLike(r Reading, first, later *roll.Sheet) (Reading, error) {
 	merges := map[int]map[string]string{}
 	for i, column := range was.Groups() {
 		merges[layout.Groups()[i]] = r.Merges[column]
-	}
-	if first.Separator != later.Separator { // as a file has that was saved in another locale
-		r.DecimalMark = ""
 	}
 	r.Surname, layout.Surname = layout.Surname, 0
 	r.Layout, r.Merges, r.HeaderChosen = layout, merges, true

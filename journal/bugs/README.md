@@ -735,6 +735,11 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [After a restore, a leaver who had voted could come back as a newcomer](restored-store-forgot-a-voter.md)
 - [A member who was added from an unweighted motion got a hundredth of their weight](member-added-in-a-motion-loses-their-decimals.md)
 - [Links that were sent from a roll's poll were never followed by new ones](poll-on-roll-mails-no-new-link.md)
+- [A workbook's number formats were ignored](workbook-formats-were-ignored.md)
+- [Rows that were added up lost an address, or a member](added-up-rows-lost-an-address.md)
+- [A kept decimal mark misread a file with the same separator](kept-mark-with-one-separator.md)
+- [`[1,500]` was two options](thousands-split-in-a-bare-list.md)
+- [A blank or misspelt region cost members their seat's vote](misspelt-region-lost-its-seat.md)
 
 ## Reviews of the fixes
 

@@ -15,6 +15,7 @@ import (
 // follow has the file read as the first of a register's roll was, but for what the flags say.
 func (r *rollSource) follow(register *organiser.Register, spec *api.JobSpec) (err error) {
 	r.first, err = register.Columns()
+	r.earlier = register.Earlier(r.first)
 	r.GroupsAsWritten = r.GroupsAsWritten || roll.KeepsSpellings(spec)
 	if !r.roundsAnew {
 		r.RoundWeights = r.first.RoundWeights

@@ -29,7 +29,8 @@ func (r *rollSource) readList(atOnce int) (*roll.List, rollView, error) {
 				first = new(v)
 				first.Roll = v.Roll.MayBeTotals()
 			}
-			if v.Columns.Decimals = first.Columns.Decimals; !reflect.DeepEqual(v.Columns, first.Columns) {
+			v.Columns.Decimals, v.Columns.Mark = first.Columns.Decimals, first.Columns.Mark
+			if v.Columns.ByFirstRow, first.Columns.ByFirstRow = nil, nil; !reflect.DeepEqual(v.Columns, first.Columns) {
 				return command.Usagef("%s is too long for its columns to be guessed: name them, as with --email-column", r.Roll)
 			}
 			if chosen := r.WeightDecimals; chosen.Given { // which members who join later may need

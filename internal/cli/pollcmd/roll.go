@@ -45,6 +45,8 @@ type rollSource struct {
 
 	// first is how the roll that this file adds to was read.
 	first roll.Columns
+	// earlier is that roll, or nil.
+	earlier *roll.Earlier
 	// roundsAnew says that RoundWeights was given, even if as 0.
 	roundsAnew bool
 }
@@ -80,6 +82,7 @@ func (r *rollSource) addColumnFlags(flags *pflag.FlagSet) {
 	flags.TextVar(&r.HiddenRows, "hidden-rows", roll.Verdict(""), "whether to `keep|skip` the rows that a workbook hides")
 	flags.TextVar(&r.DecimalMark, "decimal-mark", roll.Mark(""), "whether a `point|comma` comes before the weights' decimals")
 	flags.BoolVar(&r.AddUpWeights, "add-up-weights", false, "the rows of one address or member number are one voter, with the sum of their weights")
+	flags.BoolVar(&r.OneHolder, "one-holder", false, "so are the rows of one member number whose names or addresses differ; the first of each is used")
 	flags.BoolVar(&r.FirstSheet, "first-sheet", false, "a workbook's other sheets have no voters")
 	flags.BoolVar(&r.NoTotals, "no-totals", false, "the rows that may be totals are voters")
 	flags.BoolVar(&r.GroupsAsWritten, "groups-as-written", false, "each spelling of a group's name is a group of its own")
@@ -100,6 +103,7 @@ var settling = map[roll.Doubt]string{
 	roll.MayBeTotals:   "delete any row of totals, and give --no-totals if those that are left are voters",
 	roll.UnclearMark:   "give --decimal-mark point if 1,200 is twelve hundred and 1.200 is 1.2, or --decimal-mark comma if it is the other way round",
 	roll.SameMailbox:   "delete one of the rows, or spell both alike and give --add-up-weights; or give --different-people if they are two people",
+	roll.OtherHolder:   "mend the number, or give --one-holder if the rows are one member's",
 	roll.SimilarGroups: "write the name in one way, or give --groups-as-written if they are two groups",
 }
 
@@ -146,6 +150,10 @@ func (r *rollSource) readSheet(sheet *roll.Sheet) (rollView, error) {
 	if err != nil {
 		return rollView{}, r.refusal(err, " (--member-column, --email-column, --name-column, --weight-column, --group-column, --no-header)")
 	}
+	asShown := r.earlier == nil || r.earlier.AsShown
+	if !asShown {
+		sheet.DropFormats(layout)
+	}
 	if err := sheet.SpreadGroups(layout.Groups()...); err != nil {
 		return rollView{}, r.refusal(err, "")
 	}
@@ -155,6 +163,12 @@ func (r *rollSource) readSheet(sheet *roll.Sheet) (rollView, error) {
 		hidden = sheet.Hidden(layout)
 		sheet.Take(hidden)
 	}
+	if r.earlier != nil {
+		if layout, err = r.earlier.Follow(sheet, layout); err != nil {
+			return rollView{}, err
+		}
+	}
+	layout.Decimals = min(layout.Decimals, sheet.Decimals(layout))
 	voters, err := sheet.Read(layout)
 	if problems, ok := errors.AsType[roll.Problems](err); ok && r.SkipBadRows {
 		for _, problem := range problems {
@@ -181,7 +195,7 @@ func (r *rollSource) readSheet(sheet *roll.Sheet) (rollView, error) {
 	}
 	v := newRollView(r.Roll, sheet, layout, voters)
 	v.read.RoundWeights, v.read.RoundDecimals, v.read.DifferentPeople = r.RoundWeights, r.roundDecimals(), r.decided().DifferentPeople
-	v.read.DecimalMark, v.read.Separator = layout.Mark, sheet.Separator
+	v.read.DecimalMark, v.read.AsShown = cmp.Or(layout.Mark, r.first.DecimalMark), asShown
 	v.Skipped, v.Hidden, v.AddedUp = slices.Compact(skipped), hidden, sheet.Size(layout)-len(voters)
 	err = v.rescale(voters.FewestDecimals(form.Decimals))
 	return v, err
@@ -195,11 +209,10 @@ func (r *rollSource) layout(sheet *roll.Sheet) (roll.Layout, error) {
 	}
 	layout, err := sheet.Layout(sheet.Like(r.first, choice))
 	layout.Decimals, layout.Round, layout.AddUp = roll.MaxDecimals, r.RoundWeights > 0, r.AddUpWeights
-	layout.Mark = cmp.Or(r.DecimalMark, r.first.MarkFor(sheet))
+	layout.Mark = r.DecimalMark
 	if decimals := r.roundDecimals(); decimals != nil {
 		layout.Decimals, layout.Round = counting.Decimals(*decimals), true
 	}
-	layout.Decimals = min(layout.Decimals, sheet.Decimals(layout))
 	return layout, err
 }
 

@@ -20,19 +20,12 @@ type Columns struct {
 	RoundWeights uint8 `json:"round_weights,omitempty"`
 	// RoundDecimals is how many the weights were rounded to, if they were.
 	RoundDecimals *uint32 `json:"round_decimals,omitempty"`
-	// DecimalMark is the one that was stated, if any, for a file with this Separator.
-	DecimalMark Mark   `json:"decimal_mark,omitempty"`
-	Separator   string `json:"separator,omitempty"`
+	// DecimalMark is the one that was last stated, if any. See [Earlier.Follow].
+	DecimalMark Mark `json:"decimal_mark,omitempty"`
+	// AsShown is false of a roll that was made up to version 4.0. See [Sheet.DropFormats] and [Layout.ByFirstRow].
+	AsShown bool `json:"as_shown,omitempty"`
 	// DifferentPeople is as in [Decisions], and was said of the file's own rows.
 	DifferentPeople bool `json:"different_people,omitempty"`
-}
-
-// MarkFor returns the stated mark, unless a later file has another separator, as one has that was saved in another locale.
-func (c Columns) MarkFor(later *Sheet) Mark {
-	if later.Separator != c.Separator {
-		return ""
-	}
-	return c.DecimalMark
 }
 
 // Columns has no headings if the sheet has none.

@@ -24,7 +24,7 @@ var inThousands = regexp.MustCompile(`^([1-9]\d{0,2}(?:(?:,\d{3})+|(?:\.\d{3})+)
 // Decimals returns how many it takes to hold every weight as it is written, which may be above [MaxDecimals].
 func (s *Sheet) Decimals(layout Layout) (most count.Decimals) {
 	for _, row := range s.body(layout) {
-		if isDigits(row.Cell(layout.Weight)) {
+		if isDigits(row.storedCell(layout.Weight)) {
 			continue
 		}
 		text, _ := layout.weightIn(row)
@@ -48,14 +48,14 @@ func (s *Sheet) MarkDoubt(layout Layout) (doubt Problems) {
 		}
 	}
 	if unclear != nil {
-		doubt.add(unclear[0].Number, "", "the weight %q could be thousands or decimals%s", unclear[0].Cell(layout.Weight), andOthers(len(unclear)))
+		doubt.add(unclear[0].Number, "", "the weight %q could be thousands or decimals%s", unclear[0].storedCell(layout.Weight), andOthers(len(unclear)))
 		doubt[0].Doubt = UnclearMark
 	}
 	return doubt
 }
 
 func (l Layout) isUnclear(row Row) bool {
-	if isDigits(row.Cell(l.Weight)) {
+	if isDigits(row.storedCell(l.Weight)) {
 		return false
 	}
 	text, known := l.weightIn(row)
@@ -96,7 +96,7 @@ func (m *Mark) UnmarshalText(text []byte) error {
 
 // weightIn returns a row's weight in digits, and its decimal mark if the organiser or a workbook has said what that is, or it is like 1,200.5.
 func (l Layout) weightIn(row Row) (text string, known Mark) {
-	text = inDigits(row.Cell(l.Weight))
+	text = inDigits(row.storedCell(l.Weight))
 	if row.numbers.has(l.Weight) {
 		return text, Point
 	}

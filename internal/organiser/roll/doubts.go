@@ -23,6 +23,7 @@ const (
 	MayBeTotals   Doubt = "may_be_totals"
 	SimilarGroups Doubt = "similar_groups"
 	SameMailbox   Doubt = "same_mailbox"
+	OtherHolder   Doubt = "other_holder"
 	// UnclearMark comes from [Sheet.Read], since no weight can be given until it is settled. Its row is no bad one, to be left out.
 	UnclearMark Doubt = "unclear_mark"
 )
@@ -38,6 +39,8 @@ type Decisions struct {
 	DecimalMark Mark `yaml:"decimal-mark,omitempty" json:"decimal_mark,omitempty"`
 	// AddUpWeights says that the rows of one address are one voter's holdings.
 	AddUpWeights bool `yaml:"add-up-weights,omitempty" json:"add_up_weights,omitempty"`
+	// OneHolder says so of the rows of one member number, even if their names or addresses differ.
+	OneHolder bool `yaml:"one-holder,omitempty" json:"one_holder,omitempty"`
 	// NoTotals says that rows which may be totals are voters.
 	NoTotals bool `yaml:"no-totals,omitempty" json:"no_totals,omitempty"`
 	// GroupsAsWritten makes a group of each spelling.
@@ -101,6 +104,9 @@ func (s *Sheet) Doubts(layout Layout, voters Roll, decided Decisions) (doubts Pr
 	}
 	if !decided.GroupsAsWritten {
 		doubts = append(doubts, s.Form(layout).doubts(voters)...)
+	}
+	if !decided.OneHolder {
+		doubts = append(doubts, s.otherHolders(layout)...)
 	}
 	if !decided.DifferentPeople {
 		doubts = append(doubts, voters.sameMailboxes()...)
@@ -168,7 +174,8 @@ func (s *Sheet) unreadNumbers(layout Layout) (columns []int) {
 	var amounts, measures, filled []int
 	units, phrases := firstUnits{}, map[int]int{}
 	for _, row := range s.body(layout) {
-		for i, cell := range row.Cells {
+		for i := range row.Cells {
+			cell := row.storedCell(i + 1)
 			if i == len(filled) {
 				amounts, measures, filled = append(amounts, 0), append(measures, 0), append(filled, 0)
 			}

@@ -23,6 +23,8 @@ func (r *reading) checkCells(row Row) bool {
 		case strings.Contains(cell, unsaved):
 			r.problems.add(row.Number, "open the workbook in a spreadsheet and save it again, or type the value",
 				"cell %s has a formula with no saved value", nameCell(column, row.Number))
+		case row.unshown.has(column) && column != r.layout.Weight:
+			r.problems.add(row.Number, "type it as text, or "+saveAsCSV, "cell %s holds %s, and its format may show another number", nameCell(column, row.Number), cell)
 		case isFailure(cell):
 			r.problems.add(row.Number, "mend its formula, or type the value", "cell %s has the error %q", nameCell(column, row.Number), cell)
 		}

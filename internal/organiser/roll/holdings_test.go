@@ -32,3 +32,28 @@ func TestTheWeightsOfOneAddressAreAddedUpOnlyOnRequest(t *testing.T) {
 		}
 	}
 }
+
+func TestAHoldersDetailsMayBeInAnyOfTheirRows(t *testing.T) {
+	layout := roll.Layout{Header: true, Member: 1, Name: 2, Email: 3, Weight: 4, Postal: []int{5}, Language: 6, AddUp: true}
+	sheet, _ := roll.Parse([]byte("no,name,email,weight,street,language,phone\n6,,,1200,,,\n6,Fay Or,fay@example.org,300,1 Elm St,fr,555\n6,\"OR, Fay\",Fay@example.org,1,2 Elm St,de,\n"))
+	voters, err := sheet.Read(layout)
+	want := roll.Voter{Row: 2, MemberNo: "6", Name: "Fay Or", Email: "fay@example.org", Weight: 1501, Profile: roll.Profile{Language: "fr", Postal: "1 Elm St", Other: "phone\t555\n"}}
+	if doubts := sheet.Doubts(layout, voters, roll.Decisions{WeightChosen: true}); err != nil || voters[0] != want || doubts != nil {
+		t.Errorf("got %+v, %v, and the doubts %v", voters, err, doubts)
+	}
+}
+
+func TestRowsOfOneNumberThatNameTwoPeopleAreADoubt(t *testing.T) {
+	layout := roll.Layout{Member: 1, Name: 2, Email: 3, Weight: 4, AddUp: true}
+	for _, rows := range []string{
+		"9,Ivy Ro,home@example.org,1\n09,Jon Su,home@example.org,2",
+		"9,Ivy Ro,,1\n9,,ivy@example.org,2\n9,Ivy Ro,other@example.org,2",
+	} {
+		sheet, _ := roll.Parse([]byte(rows))
+		voters, err := sheet.Read(layout)
+		doubts, settled := sheet.Doubts(layout, voters, roll.Decisions{}), sheet.Doubts(layout, voters, roll.Decisions{OneHolder: true})
+		if err != nil || len(doubts) != 1 || doubts[0].Doubt != roll.OtherHolder || settled != nil {
+			t.Errorf("%q gives %v, the doubts %v, and then %v", rows, err, doubts, settled)
+		}
+	}
+}

@@ -35,6 +35,8 @@ type Layout struct {
 	Mark Mark `json:"-"`
 	// AddUp makes one voter of the rows of one address, if there is a column of weights.
 	AddUp bool `json:"-"`
+	// ByFirstRow, if set, is true of a voter whom the roll knows by their first row, as it did all up to version 4.0. An address from a later one would end their link.
+	ByFirstRow func(first Voter) bool `json:"-"`
 }
 
 func (l Layout) addsUp() bool { return l.AddUp && l.Weight != 0 }

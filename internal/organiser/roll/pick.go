@@ -26,6 +26,9 @@ func (s *Sheet) Pick(members Roll, first Columns) (places []int, _ error) {
 			break // what is above the headings must be a title
 		}
 	}
+	if !first.AsShown {
+		s.DropFormats(Layout{Member: cmp.Or(layout.Member, layout.Name, 1), Name: layout.Name, Surname: layout.Surname})
+	}
 	if s.rival != "" {
 		return nil, refuse(0, "save the list by itself", "only the first sheet is read, and the sheet %q may have members too", s.rival)
 	}

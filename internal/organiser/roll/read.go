@@ -92,17 +92,6 @@ func (r *reading) take(row Row) {
 	r.voters = append(r.voters, v)
 }
 
-func (r *reading) addUp(first *Voter, v Voter) {
-	switch {
-	case groupKey(v.Group) != groupKey(first.Group):
-		r.problems.add(v.Row, "give the rows one group, or an address each", "its weight cannot be added to that of row %d, which has the same address or number, and another group", first.Row)
-	case first.Weight+v.Weight > MaxWeight:
-		r.problems.add(v.Row, "divide all the weights by 10 or 100", "the weights of %s add up to more than the limit of %s", v.Label(), count.Format(uint64(MaxWeight), r.layout.Decimals))
-	default:
-		first.Weight += v.Weight
-	}
-}
-
 func (r *reading) voter(row Row) Voter {
 	v := Voter{Row: row.Number, Name: row.Cell(r.layout.Name), Email: row.Cell(r.layout.Email), Weight: r.layout.Decimals.One()}
 	v.MemberNo = r.memberNo(row)
@@ -252,7 +241,7 @@ func inDigits(text string) string {
 }
 
 func (r *reading) weight(from Row) uint64 {
-	row, text := from.Number, from.Cell(r.layout.Weight)
+	row, text := from.Number, from.storedCell(r.layout.Weight)
 	// Nearly all are plain digits, and the patterns below were two fifths of the time that a roll took to read.
 	if whole, err := strconv.ParseUint(text, 10, 64); err == nil && whole > 0 && whole <= MaxWeight/r.layout.Decimals.One() {
 		return whole * r.layout.Decimals.One()

@@ -60,6 +60,9 @@ type Row struct {
 	hidden bool
 	// numbers has the cells that a workbook holds as numbers, and not as text.
 	numbers columnSet
+	// stored has what a workbook holds in each cell that its format shows otherwise, and unshown those whose format is not understood.
+	stored  []string
+	unshown columnSet
 }
 
 // A columnSet can hold the first 64 columns.
@@ -110,7 +113,10 @@ func (s *Sheet) add(number int, cells []string) {
 func (r *Row) Set(column int, text string) {
 	r.Cells = append(r.Cells, make([]string, max(0, column-len(r.Cells)))...)
 	r.Cells[column-1] = tidy(text)
-	r.numbers &^= only(column)
+	r.numbers, r.unshown = r.numbers&^only(column), r.unshown&^only(column)
+	if column <= len(r.stored) {
+		r.stored[column-1] = ""
+	}
 }
 
 // DropEmptyBeyond shortens a row to so many cells, unless that would lose some text.

@@ -99,7 +99,7 @@ func readWorkbook(data []byte) (*Sheet, error) {
 		return nil, err
 	}
 	name := tabs[0].part
-	book := workbook{sheet: new(Sheet), dates: readDates(archive), uncalculated: isUncalculated(archive)}
+	book := workbook{sheet: new(Sheet), styles: readStyles(archive), uncalculated: isUncalculated(archive)}
 	err = eachElement(archive, "xl/sharedStrings.xml", "si", book.addShared)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -140,7 +140,7 @@ func (f *rationedFile) ReadAt(p []byte, offset int64) (int, error) {
 type workbook struct {
 	sheet         *Sheet
 	shared        []string
-	dates         dates
+	styles        styles
 	uncalculated  bool
 	lastRow, kept int
 }
@@ -184,23 +184,24 @@ func (w *workbook) addRow(row workbookRow) error {
 			row.Cells[i].Value = nil
 		}
 	}
-	cells, numbers, err := placeCells(row.Cells, w.shared, w.dates)
+	placed, err := placeCells(row.Cells, w.shared, w.styles)
 	if err != nil {
 		return err
 	}
 	w.lastRow = max(row.Number, w.lastRow+1)
-	if !slices.ContainsFunc(cells, isFilled) {
+	if !slices.ContainsFunc(placed.Cells, isFilled) {
 		return nil
 	}
 	w.kept += perRow
-	if err := w.keep(cells...); err != nil {
+	if err := w.keep(slices.Concat(placed.Cells, placed.stored)...); err != nil {
 		return err
 	}
 	before := len(w.sheet.Rows)
-	w.sheet.add(w.lastRow, cells)
+	w.sheet.add(w.lastRow, placed.Cells)
 	if len(w.sheet.Rows) > before {
-		w.sheet.Rows[before].numbers = numbers
-		w.sheet.Rows[before].hidden = row.Hidden || (row.Height != nil && *row.Height == 0)
+		added := &w.sheet.Rows[before]
+		added.numbers, added.stored, added.unshown = placed.numbers, placed.stored, placed.unshown
+		added.hidden = row.Hidden || (row.Height != nil && *row.Height == 0)
 	}
 	return nil
 }
@@ -274,7 +275,8 @@ func (w *workbook) findRival(archive *zip.Reader, others []tab) string {
 	for i, other := range others {
 		rows, asWide, found := 0, 0, i+2 == maxTabs
 		eachElement(archive, other.part, "row", func(row workbookRow) error { // a chart has none, and a damaged sheet no voters
-			cells, _, _ := placeCells(row.Cells, w.shared, w.dates)
+			placed, _ := placeCells(row.Cells, w.shared, w.styles)
+			cells := placed.Cells
 			if len(filled(cells)) == len(headings) && !hasAddresses {
 				asWide++
 			}
@@ -374,35 +376,51 @@ func columnOf(letters string) (column int) {
 }
 
 // placeCells puts each cell in its column, since a workbook leaves out empty ones.
-func placeCells(stored []workbookCell, shared []string, dates dates) (cells []string, numbers columnSet, err error) {
+func placeCells(stored []workbookCell, shared []string, styles styles) (row Row, err error) {
 	for _, cell := range stored {
 		column := columnOf(strings.TrimRight(cell.Place, "0123456789"))
+		style, _ := strconv.Atoi(cell.Style) // with none it has the first
 		text, isNumber := cell.value(), false
 		switch cell.Type {
 		case "", "n":
-			style, _ := strconv.Atoi(cell.Style)                       // with none it has the first
-			if dates.cut && style >= len(dates.styles) && text != "" { // it may be a date
-				return nil, 0, errWorkbook
+			if styles.cut && style >= len(styles.isDate) && text != "" { // it may be a date
+				return Row{}, errWorkbook
 			}
-			text, isNumber = asTyped(dates.show(text, style)), true
+			text, isNumber = asTyped(styles.showDate(text, style)), true
 		case "inlineStr":
 			text = cell.Inline.String()
 		case "s":
 			index, err := strconv.Atoi(text)
 			if err != nil || index < 0 || index >= len(shared) {
-				return nil, 0, errWorkbook
+				return Row{}, errWorkbook
 			}
 			text = shared[index]
 		}
-		if column <= maxColumns && len(cells) < maxColumns {
-			cells = append(cells, make([]string, max(0, column-1-len(cells)))...)
-			cells = append(cells, text)
-			if isNumber {
-				numbers |= only(len(cells))
-			}
+		if column <= maxColumns && len(row.Cells) < maxColumns {
+			row.Cells = append(row.Cells, make([]string, max(0, column-1-len(row.Cells)))...)
+			row.addCell(text, isNumber, styles.formatOf(style))
 		}
 	}
-	return cells, numbers, nil
+	return row, nil
+}
+
+func (r *Row) addCell(text string, isNumber bool, f format) {
+	column, shown, known := len(r.Cells)+1, text, true
+	if isNumber {
+		shown, known = f.showNumber(text)
+		r.numbers |= only(column)
+	} else {
+		shown = f.showText(text)
+	}
+	if !known {
+		r.unshown |= only(column)
+	}
+	if !isFilled(tidy(shown)) { // a format that hides a cell does not empty it
+		shown = text
+	}
+	if r.Cells = append(r.Cells, shown); shown != text {
+		r.stored = append(append(r.stored, make([]string, column-1-len(r.stored))...), tidy(text))
+	}
 }
 
 var storedFraction = regexp.MustCompile(`^-?\d+(\.\d+|(\.\d+)?[eE]-\d\d?)$`)

@@ -46,6 +46,9 @@ type Reading struct {
 	// HeaderChosen says that Layout.Header is the organiser's choice, and no guess.
 	HeaderChosen bool `json:"header_chosen,omitempty"`
 
+	// AsShown is as in [roll.Columns], and is not the organiser's to change.
+	AsShown bool `json:"as_shown,omitempty"`
+
 	// MergesEverywhere applies Regroup to every column, as version 3.0 did.
 	MergesEverywhere bool `json:"-"`
 }

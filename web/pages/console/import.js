@@ -171,6 +171,7 @@ const answers = {
   unread_numbers: ["If they are, choose that column under Weight. If they are member numbers, choose it under Member number.", ["They are not weights", "weight_chosen", true]],
   may_be_totals: ["If so, delete it from the file, and choose that again.", ["No row is one of totals", "no_totals", true]],
   similar_groups: ["If so, merge them under Groups.", ["Each spelling is a group of its own", "groups_as_written", true]],
+  other_holder: ["If the number is mistyped, mend it in the file, and choose that again.", ["The rows of each number are one member", "one_holder", true]],
   same_mailbox: ["", ["They are different people", "different_people", true]],
 };
 
