@@ -63,6 +63,8 @@ func TestVectors(t *testing.T) { runTests(t, "vectors.test.js") }
 
 func TestGatewaysThatHangOrLie(t *testing.T) { runTests(t, "gateways.test.js") }
 
+func TestAStubPassesTheCallsThatAwaitTheLedger(t *testing.T) { runTests(t, "connections.test.js") }
+
 func TestALiarCannotSizeACommittee(t *testing.T) { runTests(t, "committee.test.js") }
 
 func TestAReceiverCanSlowTheCallsAndStopThem(t *testing.T) { runTests(t, "callback.test.js") }
