@@ -39,6 +39,7 @@ func TestASharedPhoneSaysWhoseVoteItIs(t *testing.T) {
 	inBrowser(t)
 	b, n := startBrowser(t), startNetwork(t, "toy", 3, 2)
 	own, other := n.GatewayURLs()[0], n.GatewayURLs()[1]
+	b.isShared = true
 
 	for name, script := range map[string]string{
 		"Back from another gateway's link, to a page that was kept":      "",
@@ -101,6 +102,47 @@ func TestASharedPhoneSaysWhoseVoteItIs(t *testing.T) {
 		}
 	})
 
+	t.Run("the next motion, after plain links of two gateways", func(t *testing.T) {
+		m := n.convene(t, 4)
+		first := m.move(library.Poll{Title: "Paint it red", Changes: 1})
+		page := b.incognito(t, "").open(t, phone, own+m.pathOf(0))
+		page.wantReceipt("counted", page.castOption(0))
+		page.follow(other + m.pathOf(1))
+		page.wantReceipt("counted", page.castOption(1))
+		page.click("#change-vote")
+		page.wantAsked("Only I vote on this device")
+		page.click("#it-is-me", "#keep")
+		m.close(first)
+
+		m.move(library.Poll{Title: "Adjourn"})
+		page.wantAsked("Only I vote on this device")
+		page.inspect("shared-routine")
+		page.do(chromedp.Reload())
+		page.wantAsked("Only I vote on this device")
+		page.follow(own + m.pathOf(0))
+		page.await("main[data-screen=questions] .holder", m.numberOf(0))
+		page.wantReceipt("counted", page.castOption(0))
+	})
+
+	t.Run("tabs of two gateways, opened before the first motion", func(t *testing.T) {
+		m, device := n.convene(t, 4), b.incognito(t, "")
+		hal, ida := device.open(t, phone, own+m.pathOf(0)), device.open(t, phone, organising.NamedLink(other+m.pathOf(1), "Ida"))
+		hal.await("main", "No poll is open just now")
+		ida.await("main", "No poll is open just now")
+		m.move(library.Poll{Title: "Paint it red"})
+		hal.wantAsked("Only I vote on this device")
+		ida.wantAsked("Ida")
+		ida.click("#it-is-me", input("q0", 1))
+		// A tab that has been out of view asks again, and keeps the answers.
+		evaluate[bool](ida, `Object.defineProperty(document, "hidden", {value: true, configurable: true}); document.dispatchEvent(new Event("visibilitychange"));
+			delete document.hidden; document.dispatchEvent(new Event("visibilitychange"))`)
+		ida.wantAsked("Ida")
+		ida.click("#it-is-me")
+		fingerprint := ida.encrypt()
+		ida.cast()
+		ida.wantReceipt("counted", fingerprint)
+	})
+
 	t.Run("two tabs, with links that have no names", func(t *testing.T) {
 		m, device := n.convene(t, 4), b.incognito(t, "")
 		m.move(library.Poll{Title: "Paint it red"})
@@ -113,9 +155,9 @@ func TestASharedPhoneSaysWhoseVoteItIs(t *testing.T) {
 		ida.press("#given-name", "Ida"+kb.Enter)
 		ida.await("main[data-screen=questions] .holder", "Ida")
 
-		hal.wantAsked(m.numberOf(0))
+		hal.await("main[data-screen=who]:not(:has(#it-is-me, #encrypt)) #whose", m.numberOf(0))
 		hal.inspect("shared-who-unnamed")
-		hal.click("#it-is-me", "#add-name")
+		hal.follow(own + m.pathOf(0))
 		hal.press("#given-name", "Hal"+kb.Enter)
 		hal.wantReceipt("counted", hal.castOption(0))
 		wantAll(t, hal.text(".holder"), "Hal")

@@ -16,6 +16,7 @@ import (
 	"github.com/chromedp/cdproto/emulation"
 	"github.com/chromedp/cdproto/inspector"
 	cdplog "github.com/chromedp/cdproto/log"
+	cdppage "github.com/chromedp/cdproto/page"
 	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/cdproto/target"
 	"github.com/chromedp/chromedp"
@@ -38,7 +39,12 @@ type browser struct {
 	ctx       context.Context
 	downloads string
 	window    cdp.BrowserContextID
+	// isShared leaves it to the test to answer the question that comes before each ballot.
+	isShared bool
 }
+
+// onlyUser answers that question, as one who has a device to themselves does. It answers no other "Who is voting?".
+const onlyUser = `new MutationObserver(() => document.querySelector("#it-is-me[data-routine]")?.click()).observe(document, {childList: true, subtree: true})`
 
 // A device has a cache and storage of its own, and reaches every gateway through its wire.
 type device struct {
@@ -64,7 +70,7 @@ func (b *browser) incognito(t testing.TB, proxy string) *browser {
 	})
 	_, err = chromedp.CallBrowser(b.ctx, cdpbrowser.SetDownloadBehavior, cdpbrowser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: downloads, BrowserContextID: id})
 	must(t, err)
-	return &browser{b.ctx, downloads, id}
+	return &browser{b.ctx, downloads, id, b.isShared}
 }
 
 func (d *device) open(width int64, path string) *tab { return d.browser.open(d.t, width, d.url+path) }
@@ -114,7 +120,10 @@ func (b *browser) open(t testing.TB, width int64, url string) *tab {
 			problems = append(problems, problem)
 		}
 	}))
-	page := &tab{t, browser{ctx, b.downloads, b.window}}
+	page := &tab{t, browser{ctx, b.downloads, b.window, b.isShared}}
+	if !b.isShared {
+		call(page, cdppage.AddScriptToEvaluateOnNewDocument, cdppage.AddScriptToEvaluateOnNewDocumentParams{Source: onlyUser})
+	}
 	viewport := chromedp.EmulateViewport(width, 800)
 	if width == phone {
 		viewport = chromedp.EmulateViewport(width, 740, chromedp.EmulatePortrait, chromedp.EmulateMobile, chromedp.EmulateScale(2))

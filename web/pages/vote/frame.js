@@ -12,6 +12,8 @@ let network;
 let present;
 /** A screen that hides the present one until it is answered, and whether it is on view. */
 let covering;
+/** The same, but it hides only the screens that lead to a ballot. */
+let gate;
 let isCovered = false;
 let drawBanner;
 let isWaitingForWords = false;
@@ -76,7 +78,7 @@ function sayKeepers({ names, unnamed, founded_alone: foundedAlone }) {
 export function show(name, screen) {
   if (name === "unreachable" && present?.name === name) return;
   present = { name, screen };
-  if (!isWaitingForWords && !(isCovered && mayCover())) draw();
+  if (!isWaitingForWords && !(isCovered && coverInForce())) draw();
 }
 
 /** Puts a screen in front of all others, or with none takes it away. What is behind carries on. */
@@ -85,9 +87,15 @@ export function cover(screen) {
   if (!isWaitingForWords) draw();
 }
 
+/** Puts a screen in front of the way to a ballot, from the next time that one is drawn, or with none takes it away. */
+export function setGate(screen) {
+  gate = screen;
+}
+
 /** A ballot on its way stays in view, since its page must be kept open. */
 export const isBusySending = () => isShowing("sending") || isShowing("retrying");
-const mayCover = () => Boolean(covering) && !isBusySending();
+export const isOnTheWayToABallot = () => ["questions", "review", "code"].some(isShowing);
+const coverInForce = () => !isBusySending() && (covering ?? (isOnTheWayToABallot() && gate));
 
 /** Sets the function that makes the line above every screen. */
 export function setBanner(make) {
@@ -132,8 +140,9 @@ export function redraw() {
 function draw() {
   if (!present) return;
   liveParts = [];
-  isCovered = mayCover();
-  const [{ above, heading, lead }, ...contents] = isCovered ? covering() : present.screen();
+  const inFront = coverInForce();
+  isCovered = Boolean(inFront);
+  const [{ above, heading, lead }, ...contents] = (inFront || present.screen)();
   const h1 = h("h1", { tabindex: "-1" }, heading);
   const mayLeave = news.hall && !isBusySending() && !isCovered;
   fill(main, mayLeave && live(alsoOpen), !isCovered && banner(), h("div.stack.tight", above, h1, lead && h("p.lead", lead)), news.hall && live(cutOff), contents, mayLeave && live(wayOut));

@@ -125,6 +125,7 @@ export class Hall {
       history.replaceState(stateAt(0), "", this.#addressOf(this.#boothPoll));
       return true;
     }
+    if (this.#booth) this.#person.askBeforeNextBallot();
     this.#leaveBooth();
     history.replaceState(stateAt(history.state?.step), "");
     if (!isList) {
@@ -150,7 +151,7 @@ export class Hall {
     const fresh = this.#due().filter((entry) => (entry.isWhole || !isLive) && !this.#isInBooth(entry) && pollsOf([entry]).some((id) => !this.#offered.has(id)));
     if (!this.#opening && fresh.some((item) => !this.#booth?.isBusy || (isLive && this.#booth.yieldsTo(item)))) {
       this.#leaveBooth();
-      if (isLive) this.#person.askIfShared();
+      if (isLive) this.#person.mayHaveChanged();
       this.#note(pollsOf(fresh));
       history.replaceState(stateAt(0), "", this.#addressOf(fresh.length === 1 ? fresh[0].id : this.#holder.poll));
       if (fresh.length === 1) this.#open(fresh[0].id, { isNew: isLive });
@@ -197,6 +198,7 @@ export class Hall {
       this.#isWithdrawn = true;
       this.#draw();
     };
+    const onSend = () => this.#person.askBeforeNextBallot();
     /** @type {import("./election/contests.js").MakeBooth} */
     const boothOf = (of, more, giver) => {
       // A record from before the list's last news would show a poll as about to open, or as open still.
@@ -205,7 +207,7 @@ export class Hall {
       const given = of === poll?.id ? poll : isCurrent ? fetched : undefined;
       const { voter, pass } = giver ?? { voter: this.#holder, pass: this.#pass };
       const ofGiver = giver && { onWithdrawn: () => (giver.isWithdrawn = true) };
-      return new Booth(this.#network, { ...voter, poll: of }, pass, { poll: given, isNew, isInHall: true, lookUpWaitMs: this.#lookUpWaitMs, onWithdrawn, ...ofGiver, ...more });
+      return new Booth(this.#network, { ...voter, poll: of }, pass, { poll: given, isNew, isInHall: true, lookUpWaitMs: this.#lookUpWaitMs, onWithdrawn, onSend, ...ofGiver, ...more });
     };
     const election = sitting ?? this.#programme.electionOf(id);
     this.#isInElection = Boolean(this.#programme.electionOf(id));

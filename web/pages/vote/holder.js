@@ -1,9 +1,12 @@
 // Whose link the page is using. Every screen says so, and where a device may have changed hands
 // the page asks before it shows more. A name comes from the link or is typed, and never leaves the device.
+//
+// A page cannot see links that were opened at another gateway's site, so any device may be shared. Opening
+// a standing link therefore says who is voting for one ballot only, and the page asks before each of the others.
 
 import { h, notice, quoted } from "../common/dom.js";
 import { say, sayDate } from "../common/say.js";
-import { cover, live, setBanner } from "./frame.js";
+import { cover, isOnTheWayToABallot, live, redraw, setBanner, setGate } from "./frame.js";
 import { forgetPass, SeenLinks } from "./storage.js";
 import { votePath } from "./site.js";
 
@@ -78,10 +81,24 @@ export class Holder {
     this.#isStanding = true;
     if (isJustOpened) this.#seen.leaveTrace();
     // Opening a link says who is voting. But later a bare number would not tell its holder from the others.
-    if (!isJustOpened) this.askIfShared();
+    if (!isJustOpened) this.mayHaveChanged();
     else if (!this.#name && this.#seen.hasOthers()) cover(() => this.#askForName());
     this.#seen.watch(() => this.askIfShared());
-    document.addEventListener("visibilitychange", () => document.hidden && this.askIfShared());
+    document.addEventListener("visibilitychange", () => {
+      if (!document.hidden) return;
+      this.mayHaveChanged();
+      if (isOnTheWayToABallot()) redraw();
+    });
+  }
+
+  /** Somebody else may be holding the device now. One that is known to be shared then hides its receipts too. */
+  mayHaveChanged() {
+    this.askBeforeNextBallot();
+    this.askIfShared();
+  }
+
+  askBeforeNextBallot() {
+    setGate(() => this.#question({ isRoutine: true }));
   }
 
   askIfShared() {
@@ -90,20 +107,27 @@ export class Holder {
 
   ask() {
     this.#seen.keepDoubt(true);
-    cover(() => {
-      const { openedMs } = this.#seen.read();
-      const onclick = () => {
-        this.#seen.keepDoubt(undefined);
-        cover();
-      };
-      return [
-        { heading: say("who"), lead: say("who.text") },
-        !this.#name && notice("warn", say("who.unnamed"), openedMs && say("who.opened", { date: sayDate(openedMs) })),
-        h(this.#name ? "button.primary" : "button.wide", { id: "it-is-me", onclick }, h("span", say("who.me"), " ", this.#name ? quoted(this.#name) : numberOf(this.#serial))),
-        notice("plain", say("who.other"), say("who.other.text")),
-        h("button.wide", { id: "leave", onclick: () => this.leave() }, say("who.leave")),
-      ];
-    });
+    cover(() => this.#question({ isRoutine: false }));
+  }
+
+  /** Nobody knows their voter number, but they do know whether they share the device. @param {{isRoutine: boolean}} why */
+  #question({ isRoutine }) {
+    const { openedMs } = this.#seen.read();
+    const onclick = () => {
+      this.#seen.keepDoubt(undefined);
+      setGate();
+      cover();
+    };
+    const goOn = (/** @type {unknown[]} */ ...words) => h("button.primary", { id: "it-is-me", "data-routine": isRoutine, onclick }, h("span", words));
+    const named = (/** @type {string} */ name) => [goOn(say("who.me"), " ", quoted(name)), notice("plain", say("who.other"), say("who.other.text"))];
+    const unnamed = () => (this.#seen.hasOthers()
+      ? notice("warn", say("who.other.text"), h("p", { id: "whose" }, numberOf(this.#serial), ". ", openedMs && say("who.opened", { date: sayDate(openedMs) })))
+      : [notice("warn", say("who.shared"), say("who.other.text")), goOn(say("who.onlyMe"), " · ", numberOf(this.#serial))]);
+    return [
+      { heading: say("who"), lead: say(isRoutine ? "who.each" : "who.text") },
+      this.#name ? named(this.#name) : unnamed(),
+      h("button.wide", { id: "leave", onclick: () => this.leave() }, say("who.leave")),
+    ];
   }
 
   /** @param {boolean} [isOptional] */

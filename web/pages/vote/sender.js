@@ -77,6 +77,7 @@ export class Sender {
     if (tickets?.length) onTickets(tickets);
     if (!circumstances.isSaved) visit.sendAgain = () => visit.guard(() => this.send(ballot, circumstances, tickets));
     onProgress("sending");
+    visit.circumstances.onSend?.();
     try {
       const receipt = await whileAwake(() => visit.network.cast(ballot, { onProgress, tickets, onTickets }));
       visit.drawer.settle(ballot, receipt.file);

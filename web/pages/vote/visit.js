@@ -20,6 +20,7 @@ import { Drawer, forgetPass } from "./storage.js";
  * @property {boolean} [isInHall]
  * @property {number} [lookUpWaitMs] how long the form waits to hear whether the link has voted, if not as usual
  * @property {() => void} [onWithdrawn]
+ * @property {() => void} [onSend] is called as a ballot sets out
  * @property {Screens} [screens] in place of the page's own, for a contest that is part of a ballot
  * @property {() => string} [newCode] gives the change code for a first ballot
  * @property {(roll: NonNullable<Refusal["standingRoll"]>) => void} [onStandingRoll] takes over if the number is a roll's
