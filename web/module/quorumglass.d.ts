@@ -170,6 +170,8 @@ export interface Network {
   isWithdrawn(pass: string, options?: Retrying): Promise<boolean>;
   /** Those of one roll's passes of which that is true, such as a holder's proxies. The roll is read once. */
   withdrawnAmong(passes: string[], options?: Retrying): Promise<string[]>;
+  /** The same, and the roll's proxies that are not among the passes. The log does not say who holds those. */
+  standingOf(passes: string[], options?: Retrying): Promise<{ withdrawn: string[]; otherProxies: { serial: number; generation: number }[] }>;
   /** Fetches a receipt's sealed ballot from the poll's boxes, so that any device with the pass and the code can replace it. */
   ballotOf(receipt: Receipt, options?: Retrying): Promise<string>;
   /**

@@ -66,7 +66,11 @@ export class Hall {
     this.#person = person;
     this.#proxies = proxies;
     this.#programme = proxies.programme;
+    person.onConfirmed = this.#lookForProxies;
   }
+
+  /** A proxy may be given while the page is open. A voter's own tap is the time to ask, since a whole room is shown a poll at one moment. */
+  #lookForProxies = () => void this.#proxies.check({ needsNoWarning: () => true });
 
   /** @param {Poll} [poll] the one that the address names, if any */
   async enter(poll) {
@@ -198,7 +202,10 @@ export class Hall {
       this.#isWithdrawn = true;
       this.#draw();
     };
-    const onSend = () => this.#person.askBeforeNextBallot();
+    const onSend = () => {
+      this.#person.askBeforeNextBallot();
+      if (!this.#isInElection) this.#lookForProxies(); // an election's crowd would double the ledger's reads
+    };
     /** @type {import("./election/contests.js").MakeBooth} */
     const boothOf = (of, more, giver) => {
       // A record from before the list's last news would show a poll as about to open, or as open still.
@@ -232,7 +239,7 @@ export class Hall {
   async #checkLink() {
     if (this.#isWithdrawn !== undefined) return;
     this.#isWithdrawn = false;
-    [this.#isWithdrawn] = await Promise.all([this.#network.isWithdrawn(this.#pass).catch(() => false), this.#proxies.check()]);
+    this.#isWithdrawn = await this.#proxies.check();
     this.#draw();
   }
 

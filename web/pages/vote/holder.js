@@ -6,7 +6,7 @@
 
 import { h, notice, quoted } from "../common/dom.js";
 import { say, sayDate } from "../common/say.js";
-import { cover, isOnTheWayToABallot, live, redraw, setBanner, setGate } from "./frame.js";
+import { cover, isOnTheWayToABallot, live, redraw, setBanner, setGate, tell } from "./frame.js";
 import { forgetPass, SeenLinks } from "./storage.js";
 import { votePath } from "./site.js";
 
@@ -35,6 +35,12 @@ export class Holder {
   #givers = () => [];
   /** @type {() => string[]} */
   #formerGivers = () => [];
+  /** Whether the roll has proxies that this page lacks, and whether any was given after its link was opened. @type {"old" | "new" | undefined} */
+  #otherProxies;
+  /** Those that it had when the link was opened. @type {string[] | undefined} */
+  #oldProxies;
+  /** Is called when the holder has said that it is they who go on. */
+  onConfirmed = () => {};
 
   /**
    * @param {Network} network
@@ -48,6 +54,7 @@ export class Holder {
     const name = opened?.name && [...opened.name].slice(0, longestName).join("");
     if (opened) this.#seen.open(name);
     this.#name = name || this.#seen.read().name;
+    this.#oldProxies = this.#seen.read().oldProxies;
     setBanner((/** @type {boolean} */ isBrief) => [this.#banner(isBrief), !isBrief && this.#proxyLine()]);
     // Opening a link ends a doubt, even if the storage is too full to note that.
     if (cameBack || (!opened && this.#seen.read().isInDoubt)) this.ask();
@@ -62,11 +69,23 @@ export class Holder {
     [this.#givers, this.#formerGivers] = [givers, formerGivers];
   }
 
+  /** The log does not say who holds a proxy, so every member is told. @param {string[]} proxies */
+  showOtherProxies(proxies) {
+    const old = (this.#oldProxies ??= proxies);
+    this.#seen.keepOldProxies(old);
+    this.#otherProxies = proxies.length === 0 ? undefined : proxies.every((proxy) => old.includes(proxy)) ? "old" : "new";
+    tell({});
+  }
+
   #proxyLine() {
     /** @type {(id: string, key: string, names: string[]) => HTMLElement | false} */
     const line = (id, key, names) => names.length > 0 && h("p.muted.small", { id }, say(key), " ", names.map((name, i) => [i > 0 && " · ", quoted(name)]));
-    const lines = () => [line("proxies", "proxy.held", this.#givers()), line("former-proxies", "proxy.former", this.#formerGivers())];
-    return lines().some(Boolean) && live(lines);
+    return this.#isStanding && live(() => [
+      line("proxies", "proxy.held", this.#givers()),
+      line("former-proxies", "proxy.former", this.#formerGivers()),
+      this.#otherProxies === "old" && h("p.muted.small", { id: "other-proxies" }, say("proxy.others")),
+      this.#otherProxies === "new" && Object.assign(notice("warn", say("proxy.news"), say("proxy.others")), { id: "new-proxies" }),
+    ]);
   }
 
   /** A page cannot know of links that were opened at another gateway's site, so anybody may give a name. @param {boolean} isBrief */
@@ -117,6 +136,7 @@ export class Holder {
       this.#seen.keepDoubt(undefined);
       setGate();
       cover();
+      this.onConfirmed();
     };
     const goOn = (/** @type {unknown[]} */ ...words) => h("button.primary", { id: "it-is-me", "data-routine": isRoutine, onclick }, h("span", words));
     const named = (/** @type {string} */ name) => [goOn(say("who.me"), " ", quoted(name)), notice("plain", say("who.other"), say("who.other.text"))];

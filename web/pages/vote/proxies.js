@@ -8,7 +8,7 @@ import { Drawer } from "./storage.js";
 
 /** @import { Contest, Election, Network, Poll, Voter } from "../../module/quorumglass.js" */
 
-/** @typedef {{voter: Voter, pass: string, name: string, isWithdrawn?: boolean}} Giver */
+/** @typedef {{voter: Voter, pass: string, name: string, isOfAnotherLink?: boolean, isWithdrawn?: boolean}} Giver */
 /** @typedef {Contest & {whose?: () => string, giver?: Giver, isAlone?: boolean}} Vote is one member's, in a contest or in a poll that stands alone. */
 /** @typedef {Pick<Election, "title" | "description"> & {contests: Vote[]}} Sitting is all that one screen casts. */
 
@@ -23,20 +23,20 @@ export class Proxies {
    * @param {Network} network
    * @param {Voter} holder
    * @param {string} ownPass
-   * @param {{pass: string, name: string}[]} held
+   * @param {import("./pouch.js").Held[]} held
    * @param {import("./holder.js").Holder} person
    */
   constructor(network, holder, ownPass, held, person) {
     this.#network = network;
     this.#holder = { voter: holder, pass: ownPass };
     this.#person = person;
-    for (const { pass, name } of held) {
+    for (const { pass, name, isOfAnotherLink } of held) {
       const voter = readPass(pass);
       const isNew = voter.poll === holder.poll && voter.serial !== holder.serial && !this.#givers.some((giver) => giver.voter.serial === voter.serial);
-      if (isNew) this.#givers.push({ voter, pass, name });
+      if (isNew) this.#givers.push({ voter, pass, name, isOfAnotherLink });
     }
     this.programme = new Programmes(network, () => [this.#holder, ...this.#inForce]);
-    person.showProxies(() => this.#inForce.map(nameOf), () => this.#givers.filter(({ isWithdrawn }) => isWithdrawn).map(nameOf));
+    person.showProxies(() => this.#inForce.map(nameOf), () => this.#givers.filter(({ isWithdrawn, isOfAnotherLink }) => isWithdrawn && !isOfAnotherLink).map(nameOf));
   }
 
   get #inForce() {
@@ -47,10 +47,17 @@ export class Proxies {
     return this.#inForce.length > 0;
   }
 
-  /** Finds those that have been withdrawn since the link was made, which then get no more booths. */
-  async check() {
-    const withdrawn = new Set(await this.#network.withdrawnAmong(this.#inForce.map(({ pass }) => pass)).catch(() => []));
-    for (const giver of this.#givers) giver.isWithdrawn ||= withdrawn.has(giver.pass);
+  /**
+   * Finds those that have been withdrawn since the link was made, which then get no more booths, and any that the link lacks.
+   * Reports whether the holder's own pass is withdrawn.
+   * @param {import("../../module/quorumglass.js").Retrying} [options]
+   */
+  async check(options) {
+    const standing = await this.#network.standingOf([this.#holder, ...this.#inForce].map(({ pass }) => pass), options).catch(() => undefined);
+    if (!standing) return false;
+    for (const giver of this.#givers) giver.isWithdrawn ||= standing.withdrawn.includes(giver.pass);
+    this.#person.showOtherProxies(standing.otherProxies.map(({ serial, generation }) => `${serial}/${generation}`));
+    return standing.withdrawn.includes(this.#holder.pass);
   }
 
   /** Whether this device has a receipt in a poll, for each of the link's votes in it. The holder's own comes first. @param {number} poll */

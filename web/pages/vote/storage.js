@@ -154,13 +154,13 @@ export class SeenLinks {
     store(storage, this.#key, [{ ...this.#own(storage), ...more, serial: this.#serial }, ...others].slice(0, mostSeenLinks));
   }
 
-  /** Returns {name, openedMs, isInDoubt}, as far as they are known. */
+  /** Returns {name, openedMs, isInDoubt, oldProxies}, as far as they are known. */
   read() {
     return { ...this.#own("localStorage"), ...this.#own("sessionStorage") };
   }
 
   open(name) {
-    this.#note("sessionStorage", { openedMs: Date.now(), isInDoubt: undefined, ...(name && { name }) });
+    this.#note("sessionStorage", { openedMs: Date.now(), isInDoubt: undefined, oldProxies: undefined, ...(name && { name }) });
   }
 
   /** Tells the device's other tabs, and its later ones. */
@@ -171,6 +171,10 @@ export class SeenLinks {
   /** That the page has asked who is voting must outlast a reload. */
   keepDoubt(isInDoubt) {
     this.#note("sessionStorage", { isInDoubt });
+  }
+
+  keepOldProxies(oldProxies) {
+    this.#note("sessionStorage", { oldProxies });
   }
 
   keepName(name) {
