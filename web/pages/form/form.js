@@ -32,10 +32,12 @@ export function newDraft({ questions, shuffle }) {
   });
 }
 
-/** Returns the draft's answers, or null unless every one is legal. */
+/** Returns the draft's answers, or null unless every one is legal, and none is to a question that is skipped. */
 export function answersOf(questions, draft) {
   const isWrong = questions.some((question, i) => kinds[question.kind].complaint(question, draft[i]));
-  return isWrong ? null : questions.map((question, i) => kinds[question.kind].answer(question, draft[i]));
+  if (isWrong) return null;
+  const answers = questions.map((question, i) => kinds[question.kind].answer(question, draft[i]));
+  return questions.some((question, i) => isSkipped(question, (earlier) => answers[earlier]) && !isBlank(question, answers[i])) ? null : answers;
 }
 
 /** Returns a form that edits the draft. */
@@ -47,6 +49,7 @@ export function ballotForm(questions, draft, { onSubmit, ...handlers }, ...endin
 /** Whether the answers to the earlier questions meet all of a question's conditions. */
 const isAsked = ({ conditions = [] }, answerTo) => conditions.every(({ earlier, options }) => answerTo(earlier)?.some((picked) => options.includes(picked)));
 const blankOf = (question) => kinds[question.kind].blank(question);
+const isSkipped = (question, answerTo) => !isAsked(question, answerTo) && !kinds[question.kind].complaint(question, blankOf(question));
 const isBlank = (question, answer) => String(answer) === String(kinds[question.kind].answer(question, blankOf(question)));
 
 /** A poll with no details has no fetchDetails, and one whose details have come has those too. In a form of several polls, each has its own prefix, and a title that its only question need not repeat. */
@@ -73,14 +76,14 @@ export function fieldsOf(questions, draft, { onChange, fetchDetails, details, pr
   // A question that is skipped loses its answer from the draft itself, so nothing that is out of sight can be cast.
   const skip = () => questions.map((question, i) => {
     const answerTo = (which) => questions[which] && kinds[questions[which].kind].answer(questions[which], draft[which]);
-    const isSkipped = !isAsked(question, answerTo) && !kinds[question.kind].complaint(question, blankOf(question));
-    const isWiped = isSkipped && JSON.stringify(draft[i]) !== JSON.stringify({ ...draft[i], ...blankOf(question) });
+    const isHidden = isSkipped(question, answerTo);
+    const isWiped = isHidden && JSON.stringify(draft[i]) !== JSON.stringify({ ...draft[i], ...blankOf(question) });
     if (isWiped) {
       Object.assign(draft[i], blankOf(question));
       const { element } = fields[i];
       element.replaceWith(Object.assign(fields[i], fieldOf(question, i)).element);
     }
-    fields[i].element.hidden = isSkipped;
+    fields[i].element.hidden = isHidden;
     return isWiped;
   }).includes(true);
   if (skip()) onChange();
@@ -136,8 +139,8 @@ function titleOf(question) {
 
 /** Repeats the voter's answers in words. Under a title, the only question need not repeat that. */
 export function answerList(questions, answers, title = "") {
-  const isSkipped = (question, i) => !isAsked(question, (earlier) => answers[earlier]) && isBlank(question, answers[i]);
-  return h("dl.answers", questions.map((question, i) => !isSkipped(question, i) && [
+  const isLeftOut = (question, i) => !isAsked(question, (earlier) => answers[earlier]) && isBlank(question, answers[i]);
+  return h("dl.answers", questions.map((question, i) => !isLeftOut(question, i) && [
     h(title && questions.length === 1 && [title, ""].includes(question.text) ? "dt.unseen" : "dt", titleOf(question)),
     kinds[question.kind].lines(question, answers[i]).map((line) => h("dd", line)),
   ]));

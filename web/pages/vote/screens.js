@@ -11,7 +11,7 @@ import { banner, live, show, tell } from "./frame.js";
 import { resultCard } from "./meeting.js";
 import { isFinal, wordsFor } from "./refusals.js";
 import { addressOf } from "./storage.js";
-import { shown } from "./texts.js";
+import { mayLackConditions, shown } from "./texts.js";
 import { warningOf } from "./warning.js";
 import { resultsAddress, votePath } from "./site.js";
 
@@ -95,6 +95,8 @@ export const cautionsOf = (poll, voter) => [
   poll.groups.length > 0 && poll.cellMin > 0 && foldedNotice("plain", say("grouped"), say("grouped.text", poll)),
 ];
 
+export const conditionsNotice = (poll) => mayLackConditions(poll) && notice("warn", say("form.unsorted"), say("form.unsorted.text"));
+
 /** Of several polls, it says what holds for the least secret. */
 export function secrecyOf(...polls) {
   const secrecy = polls.some(isRanked) ? "questions.secretRanked" : polls.some(({ groups }) => groups.length > 0) ? "questions.secretInGroups" : "questions.secret";
@@ -123,6 +125,7 @@ export function questions(poll, voter, draft, { onSubmit, keep, goOn, ...handler
       live(({ poll: latest = poll }) => [
         facts(...organiserOf(poll), latest.closesMs > 0 && [say("poll.closes"), sayDate(latest.closesMs)], ...standingIn(poll, voter)),
         timing(latest),
+        conditionsNotice(poll),
       ]),
       cautionsOf(poll, voter),
       ballotForm(texts.questions, draft, { ...handlers, details: texts.details, onSubmit: submit }, dock(notCast(poll, keep), button)),

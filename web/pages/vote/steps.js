@@ -54,10 +54,20 @@ export class Steps {
     await visit.opened.warmUp().catch(() => {});
   }
 
+  #answers() {
+    return answersOf(shown(this.#visit.poll).questions, this.#visit.sheet.draft);
+  }
+
+  /** Conditions that come late may skip a question whose answer is under review. The voter then sees the form again. */
+  checkReview() {
+    if (!this.#hasBegun || this.#visit.isCast || !history.state?.step || this.#answers()) return;
+    this.show();
+  }
+
   /** Begins the ballot of the answers so far, while the voter is busy with another contest. */
   workAhead() {
     const visit = this.#visit;
-    const answers = this.#hasBegun && !visit.isCast && !visit.sheet.unseen && answersOf(visit.poll.questions, visit.sheet.draft);
+    const answers = this.#hasBegun && !visit.isCast && !visit.sheet.unseen && this.#answers();
     if (answers) this.#ballotOf(answers).catch(() => (this.#ahead = undefined));
   }
 
@@ -75,7 +85,7 @@ export class Steps {
     const visit = this.#visit;
     if (visit.isCast) return;
     const showing = ++this.#showings;
-    const answers = history.state?.step > 0 && answersOf(visit.poll.questions, visit.sheet.draft);
+    const answers = history.state?.step > 0 && this.#answers();
     if (!answers) return this.#ask();
     this.#connectEarly();
     visit.screens?.encrypting?.();

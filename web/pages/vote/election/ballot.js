@@ -5,7 +5,7 @@ import { say, sayDate } from "../../common/say.js";
 import { answerList, fieldsOf, formOf } from "../../form/form.js";
 import { changingNotice, unseenOffer } from "../changing.js";
 import { banner, live, redraw, show } from "../frame.js";
-import { castButton, cautionsOf, dock, doubtNotice, eyebrow, fingerprint, folded, logoOf, organiserOf, reviewButton, secrecyOf, standingIn, timing } from "../screens.js";
+import { castButton, cautionsOf, conditionsNotice, dock, doubtNotice, eyebrow, fingerprint, folded, logoOf, organiserOf, reviewButton, secrecyOf, standingIn, timing } from "../screens.js";
 import { shown } from "../texts.js";
 import { headOf } from "./desk.js";
 import { theOthers } from "./fates.js";
@@ -76,7 +76,7 @@ export function questions(ballot, { onTouch, onSubmit, keep }) {
     const sections = desks.map((desk, i) => h("section.stack",
       headingOf(ballot, desk),
       !desk.contest.isAlone && texts[i].description && h("p.description", { dir: "auto" }, texts[i].description),
-      live(() => [aboutOf().own[i].length > 0 && facts(...aboutOf().own[i]), timesOf(desks).own[i]]),
+      live(() => [aboutOf().own[i].length > 0 && facts(...aboutOf().own[i]), timesOf(desks).own[i], conditionsNotice(desk.poll)]),
       cautions.own[i],
       fields[i].map((/** @type {{element: HTMLElement}} */ { element }) => element),
       sameForAll(desks, desk),
