@@ -37,7 +37,7 @@ type Question struct {
 	Min, Max          uint32
 	// For, Against and Abstain are a Motion's own wording, in place of Options. It may list those only as "Yes", "No" and "Abstain".
 	For, Against, Abstain string
-	// Labels name a Scale's steps, from Min to Max.
+	// Labels name a Scale's steps, from Min to Max. Labels that are numbers must be the steps' own.
 	Labels []string
 	// Optional lets a Scale or a Number be given [NoAnswer], and a Pick nothing.
 	// It is off so that a mean is of all who voted; set it if some cannot answer. The gain of this and of the next
@@ -192,7 +192,7 @@ func (n *Network) check(poll Poll, spec *api.JobSpec) error {
 		if err == nil {
 			_, err = organising.Conditions(spec.Questions, i, q.OnlyIf)
 		}
-		if err != nil {
+		if err = cmp.Or(err, organising.CheckScale(spec.Questions[i])); err != nil {
 			return api.Refuse(api.Reason_REASON_MALFORMED, "question %d %v", i+1, err)
 		}
 	}

@@ -76,9 +76,9 @@ func DescribeQuestions(spec *api.JobSpec, details *api.Details) (views []Questio
 
 func oneLine(text string) string { return display.Plain(strings.ReplaceAll(text, "\n", " ")) }
 
-// NameOf returns a value with its label, if it has one.
+// NameOf returns a value with its label, if it has one that says more.
 func (q Question) NameOf(value int) string {
-	if step := value - q.Min; step >= 0 && step < len(q.Labels) && q.Labels[step] != "" {
+	if step := value - q.Min; step >= 0 && step < len(q.Labels) && q.Labels[step] != "" && q.Labels[step] != fmt.Sprint(value) {
 		return fmt.Sprintf("%d (%s)", value, q.Labels[step])
 	}
 	return fmt.Sprint(value)

@@ -4,6 +4,7 @@ import { motionOptions } from "./count/sides.js";
 import { kinds } from "./crypto/question.js";
 import { parseShare } from "./numbers.js";
 import { q } from "./prover/field.js";
+import { checkScale } from "./organising/scales.js";
 
 /** @import { Asked, Option } from "./organiser.js" */
 
@@ -62,6 +63,7 @@ export function requestedQuestion(question) {
   const { kind = "pick", rule, majority, maxCost, funds } = question;
   if (!kinds.includes(kind)) throw new TypeError(`"${kind}" is not a kind of question`);
   if (rule !== undefined && (kind !== "stv" || !["scottish", "meek"].includes(rule))) throw new TypeError('only the kind stv has a rule, which is "scottish" or "meek"');
+  checkScale(question);
   const options = optionsOf(question);
   if ((question.seats || funds || kind === "stv") && new Set(options.map(({ text }) => text)).size < options.length) throw new RangeError("winners are named by their texts, so no two options may have the same");
   const categories = categoriesOf(question, options);

@@ -122,7 +122,7 @@ function layOut(question, { totals, values, places, beats, blank }, weighed) {
   return {
     text,
     kind,
-    ...(kind === "scale" && { steps: Array.from({ length: max - min + 1 }, (_, step) => (labels[step] ? `${min + step} (${labels[step]})` : `${min + step}`)) }),
+    ...(kind === "scale" && { steps: Array.from({ length: max - min + 1 }, (_, step) => (labels[step] && labels[step] !== `${min + step}` ? `${min + step} (${labels[step]})` : `${min + step}`)) }),
     options,
     ...(blank !== undefined && { blank: weighed(blank) }),
   };

@@ -69,6 +69,8 @@ func TestALiarCannotSizeACommittee(t *testing.T) { runTests(t, "committee.test.j
 
 func TestAReceiverCanSlowTheCallsAndStopThem(t *testing.T) { runTests(t, "callback.test.js") }
 
+func TestScalesAreCheckedAsInGo(t *testing.T) { runTests(t, "scales.test.js") }
+
 func TestASlowLinkCostsOnlyTime(t *testing.T) { runTests(t, "slow.test.js") }
 
 func runTests(t *testing.T, file string) {

@@ -91,7 +91,7 @@ func (p Question) question() (*api.Question, error) {
 		Text: unfolded(p.Text), Description: strings.TrimSpace(p.Description), Kind: api.Question_Kind(kind), Labels: p.Labels,
 		Optional: p.Optional || len(p.OnlyIf) > 0, Variance: p.Variance, Ties: p.Ties, Points: p.Points, MaxCost: p.MaxCost, Seats: p.Seats, Funds: p.Funds,
 	}
-	return q, cmp.Or(p.addOptions(q), p.addRange(q), p.addRule(q), p.addBase(q), checkChoice(q))
+	return q, cmp.Or(p.addOptions(q), p.addRange(q), p.addRule(q), p.addBase(q), checkChoice(q), organising.CheckScale(q))
 }
 
 // addRange fills in the least and the most that a voter gives.
@@ -114,7 +114,7 @@ func (p Question) addRange(q *api.Question) error {
 	case name == "borda" && or(p.Min, 0)+or(p.Max, 0) > 0:
 		return errors.New("has voters rank only a few options, and so needs points for each place, such as [3, 2, 1]")
 	case len(p.Labels) > 0 && p.Score == 0:
-		q.Min = or(p.Min, 1)
+		q.Min = or(p.Min, organising.FirstStep(p.Labels))
 		q.Max = or(p.Max, q.Min+uint32(len(p.Labels))-1)
 	default:
 		q.Min, q.Max = or(p.Min, 0), or(p.Max, p.Score)

@@ -48,7 +48,7 @@ const kinds = {
   ]],
   scale: ["Rate on a scale", { labels: ["Disagree", "Neither", "Agree"] }, (edit) => [
     h("div.fields",
-      edit.lines("labels", "Steps, from the lowest", "One on each line: words, or numbers from 1."),
+      edit.lines("labels", "Steps, from the lowest", "One on each line: words, or numbers such as 0 to 10."),
       edit.lines("options", "Things to rate", "Leave it empty to rate the question itself.")),
     optional(edit),
   ]],

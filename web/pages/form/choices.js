@@ -78,13 +78,17 @@ export const scale = {
   lines: (question, answer) => valueLines(question, answer, (value) => (value === noAnswer ? say("form.noAnswer") : stepName(question, value))),
 };
 
-function stepName({ min, labels }, value) {
+/** A label that only repeats its step's number is left out. */
+const labelsOf = ({ min, labels }) => labels.map((label, step) => (label === String(min + step) ? "" : label));
+
+function stepName(question, value) {
+  const [{ min }, labels] = [question, labelsOf(question)];
   return labels[value - min] ? [sayNumber(value), " · ", quoted(labels[value - min])] : sayNumber(value);
 }
 
 /** Steps that have names between the ends are a list. Otherwise they are a row. */
 function steps(question, radio) {
-  const { min, max, labels } = question;
+  const [{ min, max }, labels] = [question, labelsOf(question)];
   const values = Array.from({ length: max - min + 1 }, (_, step) => min + step);
   if (labels.slice(1, -1).some(Boolean)) return values.map((value) => h("label.option", radio(value), h("span", stepName(question, value))));
   const step = (value) => h("label", radio(value), h("span.step", sayNumber(value), h("span.unseen", ` ${labels[value - min] ?? ""}`)));
@@ -92,5 +96,5 @@ function steps(question, radio) {
 }
 
 function ends(question) {
-  return question.labels.some(Boolean) && h("p.ends.muted.small", [question.min, question.max].map((value) => h("span", stepName(question, value))));
+  return labelsOf(question).some(Boolean) && h("p.ends.muted.small", [question.min, question.max].map((value) => h("span", stepName(question, value))));
 }
