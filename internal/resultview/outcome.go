@@ -53,6 +53,8 @@ type QuestionResult struct {
 	Options []optionResult `json:"options"`
 	// Blank is empty unless the question allows blank votes and the tally shows them.
 	Blank json.Number `json:"blank,omitempty"`
+	// Asked is nil unless the question has conditions.
+	Asked *askedView `json:"asked,omitempty"`
 	DecisionView
 
 	rule     question.Question
@@ -93,6 +95,9 @@ func newQuestionResults(questions []Question, outcomes []observing.QuestionResul
 		}
 		if kind := q.Shape.Kind; (kind == question.Pick && (q.Optional || (q.Min == 0 && q.Max == 1))) || (kind == question.STV && q.Min == 0) {
 			result.Blank = Weighed(o.Blank, q.decimals)
+		}
+		if len(q.OnlyIf) > 0 {
+			result.leaveOutUnasked(q.OnlyIf, questions, outcomes)
 		}
 		results = append(results, result)
 	}
@@ -158,6 +163,9 @@ func (q QuestionResult) remarks(option int) (cells string) {
 }
 
 func (q QuestionResult) WriteText(w io.Writer) {
+	if q.Asked != nil {
+		fmt.Fprintf(w, "  %s\n", q.Asked.Sentence())
+	}
 	switch {
 	case q.Stages != nil:
 		q.stages.WriteText(w)

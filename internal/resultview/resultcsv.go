@@ -147,6 +147,9 @@ func (s *resultSheet) label(q QuestionResult, option int, o optionResult) map[st
 		}
 		add(fmt.Sprintf("above option %d (%s)", other+1, q.Options[other].Option), figure)
 	}
+	if q.Asked != nil {
+		add("asked", q.Asked.Sentence())
+	}
 	if q.ByLot {
 		add("ties", "broken by lot")
 	} else if q.TooManyTies {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/quorumglass/quorumglass/api"
 	counting "github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client"
@@ -59,7 +60,7 @@ func New(result *observing.Result) Result {
 	if v.OnlineOnly = result.IsOnlineOnly(); spec.GetQuorum() > 0 && !v.OnlineOnly {
 		v.Quorum, v.QuorumMet = Weighed(spec.Quorum, v.Decimals), new(result.QuorumMet())
 	}
-	questions, weight := Questions(spec), result.Job.GetTurnout().GetWeight()
+	questions, weight := DescribeQuestions(spec, &api.Details{Conditions: result.Conditions}), result.Job.GetTurnout().GetWeight()
 	if result.Paper != nil {
 		v.Ballots, weight = result.Turnout()
 		v.Weight = Weighed(weight, v.Decimals)

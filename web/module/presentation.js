@@ -1,5 +1,6 @@
 // What a poll's details add to its questions: other languages, conditions and pictures. It is only for showing, and changes no ballot's form.
 
+import { withoutUnasked } from "./asked.js";
 import { sides } from "./count/sides.js";
 import { describe, detailsOf, groupsOfCell, questionsOf } from "./records.js";
 
@@ -100,14 +101,16 @@ export class Presentation {
   resultIn(result, language) {
     const other = this.#translation(language);
     const asked = /** @type {Question[]} */ (questionsOf(this.#spec));
-    const inLanguage = (/** @type {QuestionResult[]} */ counted) => asked.map((question, i) => renamed(counted[i], question, translated(question, other.questions?.[i])));
+    const texts = /** @type {Parameters<typeof withoutUnasked>[1]} */ (this.textsIn(language).questions);
+    const inLanguage = (/** @type {QuestionResult[]} */ counted, /** @type {number} */ weight) =>
+      withoutUnasked(asked.map((question, i) => renamed(counted[i], question, texts[i])), texts, weight, this.#spec.weightDecimals);
     const [own, shown] = [this.#breakdownsIn(), this.#breakdownsIn(language)];
     const groups = result.groups?.map((group) => {
       const at = own.findIndex((/** @type {{name: string, groups: string[]}} */ { name, groups }) => (group.breakdown ?? name) === name && groups.includes(group.group));
       const names = at >= 0 && { group: shown[at].groups[own[at].groups.indexOf(group.group)], ...(group.breakdown && { breakdown: shown[at].name }) };
-      return { ...group, ...names, ...(group.questions && { questions: inLanguage(group.questions) }) };
+      return { ...group, ...names, ...(group.questions && { questions: inLanguage(group.questions, group.weight) }) };
     });
-    return { ...result, title: other.title || result.title, questions: inLanguage(result.questions), ...(groups && { groups }) };
+    return { ...result, title: other.title || result.title, questions: inLanguage(result.questions, result.weight), ...(groups && { groups }) };
   }
 }
 

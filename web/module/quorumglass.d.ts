@@ -451,6 +451,11 @@ export interface QuestionResult {
   }[];
   /** Only for a question of at most one pick that may be left blank, or an optional pick. */
   blank?: number;
+  /**
+   * Only from a Presentation's resultIn, for a question with conditions. Its blank is then of this weight, and so should percentages be.
+   * With only_answers, the totals cannot show who was asked, and the weight is of those who answered.
+   */
+  asked?: { only_if: { question: number; options: string[] }[]; weight: number; only_answers?: true };
   /** Those who win however any tie is broken, if the question has seats or funds, or is a ranking of any kind. */
   winners?: string[];
   /** Those whose fate hangs on a tie. With too_many_ties, all who were undecided when the search gave up. */

@@ -15,7 +15,7 @@ export function verdictOf({ carried, majority, base, winners = [], tied = [], fu
 }
 
 /** A transferable vote's first preferences would mislead without its stages, which the result's own page has. @param {QuestionResult} question */
-export function figuresOf({ kind, options, blank }) {
+export function figuresOf({ kind, options, blank, asked }) {
   if (kind === "stv") return null;
   /** @param {QuestionResult["options"][number]} row */
   const figure = ({ total, mean, place = 0 }) => {
@@ -24,5 +24,7 @@ export function figuresOf({ kind, options, blank }) {
     return mean === undefined ? say("form.noAnswer") : say("result.mean", { mean: Math.round(100 * mean) / 100 });
   };
   const name = (/** @type {string} */ text) => (kind === "motion" && /^[A-Z]/.test(text) && canSay(`motion.${text}`) ? say(`motion.${text}`) : quoted(text));
-  return facts(...options.map((row) => [name(row.option), figure(row)]), blank && [say("pick.leftBlank"), sayNumber(blank)]);
+  const condition = (/** @type {{question: number, options: string[]}} */ { question, options: named }) =>
+    h("p.muted.small", say("result.onlyIf", { number: question }), " ", named.map((text, i) => [i > 0 && " · ", quoted(text)]));
+  return [asked?.only_if.map(condition), facts(...options.map((row) => [name(row.option), figure(row)]), blank && [say("pick.leftBlank"), sayNumber(blank)])];
 }

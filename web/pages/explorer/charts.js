@@ -17,9 +17,16 @@ export function rowsOf(question) {
   return blank === undefined ? options : [...options, { option: "(blank)", total: blank, isBlank: true }];
 }
 
+/** As "quorumglass results" words it. */
+export function askedSentence({ only_if, weight, only_answers = false }) {
+  const conditions = only_if.map(({ question, options }) => `question ${question} is answered “${options.join("” or “")}”`);
+  return `Asked only if ${conditions.join(", and ")}. The figures are of the ${weight} who ${only_answers ? "answered" : "were asked"}.`;
+}
+
 export function chart(question, weight, view, draw, verdict) {
-  const [note, ...contents] = kinds[question.kind](question, weight, view, draw);
-  return h("div.question.stack", h("div", h("h3", quoted(question.text || "Question")), verdict, h("p.muted.small", note)), contents);
+  const [note, ...contents] = kinds[question.kind](question, question.asked?.weight ?? weight, view, draw);
+  const asked = question.asked && h("p.small.asked", quoted(askedSentence(question.asked)));
+  return h("div.question.stack", h("div", h("h3", quoted(question.text || "Question")), verdict, asked, h("p.muted.small", note)), contents);
 }
 
 /** describe(row) returns [figure, note, part of the whole]. Where there are winners, options come in order, and the others' bars are dimmed. */
@@ -54,7 +61,7 @@ function spreadOf({ answered, median, variance }, weight) {
 const meanOf = ({ mean }) => (mean === undefined ? "–" : decimal(mean));
 
 function pick(question, weight) {
-  return ["Each one's votes, as a part of all who voted.", bars(question, ({ total }) => [percent(total, weight), number(total), total / (weight || 1)])];
+  return [`Each one's votes, as a part of ${question.asked ? "those" : "all who voted"}.`, bars(question, ({ total }) => [percent(total, weight), number(total), total / (weight || 1)])];
 }
 
 function motion(question, weight) {

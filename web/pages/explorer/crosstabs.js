@@ -36,7 +36,7 @@ export function crossTabs(result) {
     /** @type {(row: object, column: number) => string} */
     const cell = (row, column) => {
       const { questions: own = [], weight } = columns[column];
-      return figure(rowsOf(own[i])[rows.indexOf(row)], own[i], weight);
+      return figure(rowsOf(own[i])[rows.indexOf(row)], own[i], own[i].asked?.weight ?? weight);
     };
     return matrix(`${what}, by ${breakdown ?? "group"}`, titles, rows, cell);
   };

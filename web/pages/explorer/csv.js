@@ -1,7 +1,7 @@
 // A result for a spreadsheet, with the same rows as "quorumglass results --csv".
 
 import { doubt, headlineOf } from "../../module/seal.js";
-import { rowsOf } from "./charts.js";
+import { askedSentence, rowsOf } from "./charts.js";
 import { fateOf, hasFates } from "./headline.js";
 import { groupLabel } from "./words.js";
 
@@ -73,6 +73,7 @@ function label(question, option, own) {
   if (stages) labelled.set("quota", quota);
   counts?.forEach((weight, step) => labelled.set(`gave ${steps[step]}`, weight));
   beats?.forEach((weight, other) => labelled.set(`above option ${other + 1} (${options[other].option})`, other === own ? "" : weight));
+  if (question.asked) labelled.set("asked", askedSentence(question.asked));
   if (question.by_lot || question.too_many_ties) labelled.set("ties", question.by_lot ? "broken by lot" : "too many to follow");
   return labelled;
 }

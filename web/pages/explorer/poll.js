@@ -11,6 +11,7 @@ import { count, date, duration, hex, number, percent, timeOfDay, weighed } from 
 import { ask, keepFresh, readerOf, status } from "./live.js";
 import { bar, card, deadlineOf, stagePill } from "./parts.js";
 import { awayReader, presenceNotice } from "./presence.js";
+import { presentationOf } from "./reader.js";
 import { fetchResult, lockedNotice, resultCard } from "./result.js";
 import { movesNotice, openingNotice } from "./schedule.js";
 import { sealCard, shutOutNotice } from "./seal.js";
@@ -30,6 +31,8 @@ export function pollPage(main, id) {
     job.away = awayIn(job);
     if (job.sealed?.holds?.some(({ release }) => !release)) job.notes = await notesOn(id);
     job.result = await fetchResult(job);
+    // Only a later question can have conditions.
+    if (job.result?.questions.length > 1) view.presentation ??= await presentationOf(job.requested.spec);
     const draw = () => patch(main, pollView(job, view, draw));
     document.title = `${titleOf(job.id, job.requested.spec.title)} · Quorumglass`;
     draw();

@@ -10,6 +10,12 @@ import { ask } from "./live.js";
 
 /** @import { Result } from "../../module/quorumglass.js" */
 
+/** There is none if the details do not come. @param {Record<string, any>} spec */
+export async function presentationOf(spec) {
+  const blob = spec.detailsHash && (await blobFrom(ask, spec.detailsHash).catch(() => undefined));
+  return blob ? new Presentation(spec, decode("Details", blob)) : undefined;
+}
+
 export class Reader {
   /** @type {Presentation | undefined} It stays unset once the network has dropped the details. */
   presentation;
@@ -55,9 +61,9 @@ export class Reader {
   /** The poll is shown without its details until they come. @param {Record<string, any>} spec */
   async learn(spec) {
     if (this.presentation || !spec.detailsHash) return;
-    const blob = await blobFrom(ask, spec.detailsHash).catch(() => undefined);
-    if (!blob) return;
-    this.presentation = new Presentation(spec, decode("Details", blob));
+    const presentation = await presentationOf(spec);
+    if (!presentation) return;
+    this.presentation = presentation;
     this.#drawMenu();
     this.#redraw();
   }

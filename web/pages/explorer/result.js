@@ -53,13 +53,14 @@ function verdictOn(question, { quorum_met }) {
 
 export function resultCard(job, view, draw) {
   // A gateway may log its note at any time, so once there is a checked result, that is shown.
-  const result = view.proven ?? job.result;
+  const counted = view.proven ?? job.result;
+  const result = view.presentation?.resultIn(counted) ?? counted;
   const name = `poll-${result.poll}-result`;
   const onclick = async () => {
     if (view.verdict === checking) return;
     view.verdict = checking;
     draw();
-    Object.assign(view, await check(Number(location.pathname.split("/").pop()), result, job));
+    Object.assign(view, await check(Number(location.pathname.split("/").pop()), counted, job));
     draw();
   };
   const actions = h("div.actions",

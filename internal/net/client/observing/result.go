@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/outcome"
@@ -43,6 +44,8 @@ type Result struct {
 	Groups    []GroupResult
 	// Precincts has the rankings of a question by transferable vote. Their order says nothing of who cast them.
 	Precincts [][]Preferences
+	// Conditions say who was asked which question. They are missing if the poll's details could not be had.
+	Conditions []*api.Condition
 	// Wide says that the record has no counts, so these were worked out from the shares.
 	Wide bool
 	// Private says that it is still locked, and was opened with its organiser's key.
@@ -183,13 +186,28 @@ func (c *Client) openUnproved(ctx context.Context, job *api.Job, pad []byte) (re
 // The notes only say how many were left in line, so the result does not wait long for them.
 func (c *Client) resultOf(ctx context.Context, job *api.Job, opened records.Opened) (*Result, error) {
 	result, err := newResult(ctx, job, opened)
-	if err != nil || !client.LacksNote(job, nil) {
-		return result, err
+	if err != nil {
+		return nil, err
+	}
+	result.Conditions = c.conditionsOf(ctx, job)
+	if !client.LacksNote(job, nil) {
+		return result, nil
 	}
 	ctx, cancel := client.WithStallTimeout(ctx, client.GraveWait)
 	defer cancel()
 	result.ShutOut, _ = c.ShutOut(ctx, job) // without them it says that the count is not known
 	return result, nil
+}
+
+// conditionsOf does not wait long either: the counts are right without them.
+func (c *Client) conditionsOf(ctx context.Context, job *api.Job) []*api.Condition {
+	if questions := job.Spec().GetQuestions(); len(questions) < 2 || !slices.ContainsFunc(questions[1:], records.MayBeBlank) {
+		return nil
+	}
+	ctx, cancel := client.WithStallTimeout(ctx, client.GraveWait)
+	defer cancel()
+	details, _ := c.Details(ctx, job)
+	return details.GetConditions()
 }
 
 // ShutOut fetches what the gateways of a sealed poll have logged of their lines,
