@@ -183,6 +183,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A sign-in site that is cut off keeps a dropped gateway](cut-off-sign-in-keeps-a-gateway.md)
 - [A kill just after a payment's report made the same command pay again](paid-twice-after-the-report.md)
 - [A shared phone voted as another member](shared-phone-voted-as-another.md)
+- [A second device's last screen misled, and a double tap on Cast threw](second-device-and-double-cast.md)
 - [A conditional question's result counted those who were never asked as blank](unasked-counted-as-blank.md)
 - [A scale of 0 to 10 reported its mean one too high](scale-from-zero-counted-from-one.md)
 - [A ballot dropped its conditions if its details failed to load once](ballot-drops-its-conditions.md)

@@ -255,6 +255,7 @@ func (w *world) voteTwice(t *testing.T) {
 	first.wantReceipt("counted", fingerprint)
 	second.cast()
 	second.wantReceipt("used", fingerprint)
+	wantAll(t, second.text("main"), "The answers that you cast on this device were not counted")
 	second.inspect("used")
 	w.phone(t).booth(pass).wantReceipt("used", fingerprint)
 	w.phone(t).open(phone, "/vote#"+pass.Text()+"?utm_source=mail.").wantReceipt("used", fingerprint)

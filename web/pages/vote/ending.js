@@ -169,6 +169,6 @@ export class Ending {
     if (changes > 0 && !offer.isFinal && (stage === "Voting" || stage === "Decrypting") && visit.screens) visit.follow();
     const shortfall = isGood(kind) ? visit.sheet.shortfallOf(receipt) : kind === "used" && visit.sheet.hasChangeAfter(receipt) && "unchanged";
     const isOutdated = (shortfall || kind) === "unchanged" && visit.sheet.isOutdatedBy(receipt);
-    visit.screens?.receipt(isOutdated ? "outdated" : shortfall || kind, visit.poll, receipt, { offer: changes > 0 && offer, isInHall: visit.circumstances.isInHall });
+    visit.screens?.receipt(isOutdated ? "outdated" : shortfall || kind, visit.poll, receipt, { offer: changes > 0 && offer, wasRefused: visit.wasRefused && kind === "used", isInHall: visit.circumstances.isInHall });
   };
 }

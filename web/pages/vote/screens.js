@@ -135,7 +135,12 @@ export function questions(poll, voter, draft, { onSubmit, keep, goOn, ...handler
 }
 
 export function castButton(cast) {
-  const button = h("button.primary", { id: "cast", "aria-disabled": "true", onclick: () => button.ariaDisabled === "true" || cast() }, say("review.cast"));
+  const onclick = () => {
+    if (button.ariaDisabled === "true") return;
+    button.ariaDisabled = "true"; // the review may outstay the first half of a double tap
+    cast();
+  };
+  const button = h("button.primary", { id: "cast", "aria-disabled": "true", onclick }, say("review.cast"));
   if (cast) setTimeout(() => (button.ariaDisabled = "false"), settleMs);
   return button;
 }
@@ -199,12 +204,13 @@ export const wordsOfReceipt = (kind, { turn = 0 }, { offer, isInHall }) =>
  * It is "stands" if it is too late to begin a change, and "earlier" if the reader may be another voter.
  * It is "outdated" if it was counted after a change that this device lost.
  * It is "relinked" if a link that this one replaced cast it, and "withdrawn" if this link can no longer change it. */
-export function receipt(kind, poll, { serial, turn = 0, countedMs, fingerprint: hex, file }, { offer = /** @type {object | false} */ (false), isInHall }) {
+export function receipt(kind, poll, { serial, turn = 0, countedMs, fingerprint: hex, file }, { offer = /** @type {object | false} */ (false), isInHall, wasRefused = false }) {
   const save = () => saveReceipt(poll, { serial, turn, file });
   const address = location.origin + addressOf({ poll: poll.id, serial });
   const [heading, lead] = wordsOfReceipt(kind, { turn }, { offer, isInHall });
   show(kind, () => [
     { above: isGood(kind) && h("div.seal"), heading: say(heading), lead: say(lead, { serial: String(serial) }) },
+    wasRefused && notice("warn", say("used.refused")),
     live(({ poll: latest = poll, ...news }) => [latest.failure && notice("warn", say("failed"), whyFailed(latest)), outcome(news)]),
     offer && changeCard(offer),
     h("div.card.stack.tight",

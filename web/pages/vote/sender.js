@@ -96,6 +96,7 @@ export class Sender {
       if (error.receipt || (isFinal(error) && error.reason !== "NotCounted")) visit.drawer.settle(ballot);
       visit.isWithdrawn ||= error.reason === "Revoked" && isFinal(error);
       if (turnOf(ballot) > 0 && (error.receipt || isFinal(error))) return this.#parts.ending.lookUp("unchanged");
+      visit.wasRefused = Boolean(error.receipt);
       if (error.receipt) return this.#parts.ending.finishOld("used", error.receipt);
       const failure = await this.#failureBehind(error);
       if (failure !== "Cancelled" && failure !== "LedgerReset") throw error;

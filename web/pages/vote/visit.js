@@ -52,6 +52,8 @@ export class Visit {
   isSending = false;
   /** The last ballot that was sent from here is not known to count. */
   isUncounted = false;
+  /** A first ballot that was sent from here has been refused, for one that was cast elsewhere. */
+  wasRefused = false;
   /** The link has been ended since it voted. */
   isWithdrawn = false;
   /** The poll is said to have closed. */

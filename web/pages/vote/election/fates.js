@@ -27,7 +27,8 @@ function fateOf({ view, poll, contest }) {
     case "receipt": {
       if (contest.giver && view.kind === "relinked" && !poll.failure) return worded(view.kind, "plain", "proxy.cast");
       const [heading, lead] = wordsOfReceipt(view.kind, view.receipt, /** @type {any} */ (view));
-      return poll.failure ? failed(poll) : { screen: view.kind, tone: isGood(view.kind) ? "good" : "plain", heading: say(heading), lead: say(lead, { serial: String(view.receipt.serial) }) };
+      const refusal = view.wasRefused ? `${say("used.refused")} ` : "";
+      return poll.failure ? failed(poll) : { screen: view.kind, tone: isGood(view.kind) ? "good" : "plain", heading: say(heading), lead: refusal + say(lead, { serial: String(view.receipt.serial) }) };
     }
     case "refused":
       if (contest.giver && view.error.reason === "Revoked" && isFinal(view.error)) return worded("refused", "warn", "proxy.ended");
@@ -79,8 +80,12 @@ function summaryOf(all) {
   if (fates.every(({ heading, lead }) => heading === fates[0].heading && lead === fates[0].lead)) return { ...fates[0], isAlike: true };
   const counted = desks.filter(({ view, poll }) => view.name === "receipt" && !poll.failure).length;
   const isPart = counted > 0 && counted < desks.length && !fates.some(({ isUnsure }) => isUnsure);
-  const screen = isPart ? "partly" : "mixed";
   const of = desks[0].contest.whose ? "proxy" : "election";
+  // One who finishes on a second device has nothing to check, unless that device's answers were refused.
+  const castHere = fates.find(({ tone }) => tone === "good");
+  const isFinished = castHere && fates.every(({ tone, screen }, i) => tone === "good" || (screen === "used" && !desks[i].view.wasRefused));
+  if (isFinished) return { ...castHere, lead: say(`${of}.counted`, { counted, count: desks.length }), isAlike: false };
+  const screen = isPart ? "partly" : "mixed";
   return { screen, tone: "warn", heading: say(`${of}.${screen}`), lead: say(`${of}.counted`, { counted, count: desks.length }), isAlike: false };
 }
 
