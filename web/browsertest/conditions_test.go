@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -40,9 +41,9 @@ func TestConditionsThatAreSlowToCome(t *testing.T) {
 
 	t.Run("are asked for again", func(t *testing.T) {
 		line := b.newDevice(t, n.gateway)
-		var calls atomic.Int64
+		mended := sync.OnceValue(func() time.Time { return time.Now().Add(3 * time.Second) })
 		line.set("GetBlobs", func(forward func() []byte) []byte {
-			if calls.Add(1) <= 2 {
+			if time.Now().Before(mended()) {
 				return loseRequest(forward)
 			}
 			return forward()

@@ -86,7 +86,9 @@ func TestOneReplicaTakesOverAnHonestGatewaysVotingPage(t *testing.T) {
 
 	// The voter follows a link to the honest gateway. That takes the replicas in turn, so a page
 	// that has opened the link in a window loads it a few times.
-	page := startBrowser(t).open(t, desktop, "about:blank")
+	b := startBrowser(t)
+	b.noAutoAnswer = true // a sandboxed page would complain of that script
+	page := b.open(t, desktop, "about:blank")
 	installed := false
 	for try := 0; try < 40 && !installed; try++ {
 		run(page, chromedp.Navigate(n.gateway+liarPath+"results"))

@@ -39,7 +39,7 @@ func TestASharedPhoneSaysWhoseVoteItIs(t *testing.T) {
 	inBrowser(t)
 	b, n := startBrowser(t), startNetwork(t, "toy", 3, 2)
 	own, other := n.GatewayURLs()[0], n.GatewayURLs()[1]
-	b.isShared = true
+	b.noAutoAnswer = true
 
 	for name, script := range map[string]string{
 		"Back from another gateway's link, to a page that was kept":      "",

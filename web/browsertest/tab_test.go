@@ -39,8 +39,8 @@ type browser struct {
 	ctx       context.Context
 	downloads string
 	window    cdp.BrowserContextID
-	// isShared leaves it to the test to answer the question that comes before each ballot.
-	isShared bool
+	// noAutoAnswer leaves it to the test to answer the question that comes before each ballot.
+	noAutoAnswer bool
 }
 
 // onlyUser answers that question, as one who has a device to themselves does. It answers no other "Who is voting?".
@@ -70,7 +70,7 @@ func (b *browser) incognito(t testing.TB, proxy string) *browser {
 	})
 	_, err = chromedp.CallBrowser(b.ctx, cdpbrowser.SetDownloadBehavior, cdpbrowser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: downloads, BrowserContextID: id})
 	must(t, err)
-	return &browser{b.ctx, downloads, id, b.isShared}
+	return &browser{b.ctx, downloads, id, b.noAutoAnswer}
 }
 
 func (d *device) open(width int64, path string) *tab { return d.browser.open(d.t, width, d.url+path) }
@@ -120,8 +120,8 @@ func (b *browser) open(t testing.TB, width int64, url string) *tab {
 			problems = append(problems, problem)
 		}
 	}))
-	page := &tab{t, browser{ctx, b.downloads, b.window, b.isShared}}
-	if !b.isShared {
+	page := &tab{t, browser{ctx, b.downloads, b.window, b.noAutoAnswer}}
+	if !b.noAutoAnswer {
 		call(page, cdppage.AddScriptToEvaluateOnNewDocument, cdppage.AddScriptToEvaluateOnNewDocumentParams{Source: onlyUser})
 	}
 	viewport := chromedp.EmulateViewport(width, 800)
