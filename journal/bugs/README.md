@@ -14,6 +14,8 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A change from another device was lost unwarned](change-from-another-device.md)
 - [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
 - [A backlog near a close starves its own ballots](backlog-near-a-close.md)
+- [A crowd of changes from new devices collapsed](changes-from-new-devices-collapse.md)
+- [Beside a dead box, one whose syncs take over 3 s lets no ballot through](slow-box-beside-a-dead-one.md)
 - [One poll's opening rush shut out others' voters, with no warning](opening-rush-left-no-warning.md)
 - [Gateways that lag get more requests, and so lag more](lag-feeds-itself.md)
 - [Replicas that restart together can take over 2 s to serve, and voters in line are lost](slow-restart-loses-voters.md)

@@ -29,7 +29,17 @@ const patience = 300 * time.Millisecond
 // With an error it still returns the ballots that it got, and nil for the rest. The error is Gone
 // if every box is level and denies them, and otherwise Unavailable.
 func (s *Shard) Fetch(ctx context.Context, rows []*api.Row, bare bool, holders uint32) ([][]byte, error) {
-	f := &fetch{rows: rows, bare: bare, portion: &s.portion, ballots: make([][]byte, len(rows)), claims: map[*claim]bool{}}
+	return s.fetch(ctx, rows, bare, holders, func(int, []byte) {})
+}
+
+// FetchEach is [Shard.Fetch] for whole ballots, but gives each as soon as it has come. It may give one twice, and from any goroutine.
+func (s *Shard) FetchEach(ctx context.Context, rows []*api.Row, give func(place int, ballot []byte)) error {
+	_, err := s.fetch(ctx, rows, false, 0, give)
+	return err
+}
+
+func (s *Shard) fetch(ctx context.Context, rows []*api.Row, bare bool, holders uint32, give func(int, []byte)) ([][]byte, error) {
+	f := &fetch{rows: rows, bare: bare, portion: &s.portion, give: give, ballots: make([][]byte, len(rows)), claims: map[*claim]bool{}}
 	if err := intake.CheckRows(rows); err != nil {
 		return f.ballots, err
 	}
@@ -81,6 +91,7 @@ type fetch struct {
 	rows    []*api.Row
 	bare    bool
 	portion *portion
+	give    func(place int, ballot []byte)
 
 	mu      sync.Mutex
 	ballots [][]byte
@@ -171,6 +182,7 @@ func (f *fetch) take(place int, data []byte) bool {
 	if !f.isOf(f.rows[place], data) {
 		return false
 	}
+	f.give(place, data)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.ballots[place] = data

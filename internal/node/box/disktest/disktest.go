@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -21,6 +22,8 @@ type Disk struct {
 	Free atomic.Uint64
 	// Syncs and Written count the syncs of segments, and the bytes appended to them.
 	Syncs, Written atomic.Int64
+	// SyncTime is how many nanoseconds each of those takes.
+	SyncTime atomic.Int64
 
 	mu    sync.Mutex
 	fault Fault
@@ -179,6 +182,7 @@ func (s *segment) WriteAt(p []byte, offset int64) (int, error) {
 }
 
 func (s *segment) SyncData() error {
+	time.Sleep(time.Duration(s.disk.SyncTime.Load()))
 	d := s.disk
 	d.Syncs.Add(1)
 	d.mu.Lock()

@@ -374,7 +374,9 @@ type parentKey struct {
 	era *era.Era
 }
 
-// fetchAgreed shares no call, or an upload would have only a stub's patience.
+// fetchAgreed shares no call: one that began earlier could deny a ballot that has been counted since.
+// A call that outlasts a stub's patience goes on, so that the voter's next try finds the receipt here.
+// To begin again each time would have a slow ledger do ever more, and finish none of it.
 func (f finder) fetchAgreed(ctx context.Context, who awaited.Voter) (*api.Receipt, error) {
 	key := parentKey{who, f.env.Network.Era()}
 	if receipt, kept := f.parents.Peek(key); kept {
@@ -384,13 +386,36 @@ func (f finder) fetchAgreed(ctx context.Context, who awaited.Voter) (*api.Receip
 	if err != nil {
 		return nil, err
 	}
-	defer leave()
-	ask := func(ctx context.Context) (*api.Receipt, error) { return f.receipt(ctx, who) }
-	receipt, err := ledgerclient.Agreed(ctx, f.ledger, ask, func(r *api.Receipt) string { return string(r.BallotDigest) })
-	if err != nil {
-		return nil, err
+	patient, _ := ctx.Deadline()
+	calling, cancel := context.WithTimeout(f.env.ctx, max(time.Until(patient), intake.W))
+	var receipt *api.Receipt
+	fetched := make(chan error, 1)
+	go func() {
+		defer leave()
+		defer cancel()
+		found, err := f.provedOrDenied(calling, who)
+		if err == nil {
+			receipt, err = f.parents.Get(calling, key, func() (*api.Receipt, int, error) { return found, proto.Size(found), nil })
+		}
+		fetched <- err
+	}()
+	select {
+	case err := <-fetched:
+		return receipt, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
-	return f.parents.Get(ctx, key, func() (*api.Receipt, int, error) { return receipt, proto.Size(receipt), nil })
+}
+
+// provedOrDenied asks one replica first, since a receipt proves itself. Only that there is none takes the word of Q.
+func (f finder) provedOrDenied(ctx context.Context, who awaited.Voter) (*api.Receipt, error) {
+	first, cancel := context.WithTimeout(hedge.Prefer(ctx, f.turn.Add(1)), f.env.Retry)
+	defer cancel()
+	if receipt, err := f.receipt(first, who); err == nil {
+		return receipt, nil
+	}
+	ask := func(ctx context.Context) (*api.Receipt, error) { return f.receipt(ctx, who) }
+	return ledgerclient.Agreed(ctx, f.ledger, ask, func(r *api.Receipt) string { return string(r.BallotDigest) })
 }
 
 // tidy returns a proved receipt without the padding that a replica may have given it. That could make a store too large.

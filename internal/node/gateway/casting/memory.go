@@ -65,6 +65,9 @@ func (p *Path) HasCopy(id uint64) bool {
 	return p.env.agendas.IsStanding(id) || p.polls.closedCopy(id) != nil
 }
 
+// TakesBallots reports whether a poll is known to be open to voters.
+func (p *Path) TakesBallots(id uint64) bool { return takesBallots(p.env.follower.Known(id)) }
+
 // CheckEra fails if [Path.OpenPoll] gave a copy from before a handover. A voter who knows
 // of the handover cannot use that, so the error must end their [Path.LookUp].
 func (p *Path) CheckEra(given *api.GetJobResponse) error {
