@@ -748,6 +748,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A kept decimal mark misread a file with the same separator](kept-mark-with-one-separator.md)
 - [`[1,500]` was two options](thousands-split-in-a-bare-list.md)
 - [A blank or misspelt region cost members their seat's vote](misspelt-region-lost-its-seat.md)
+- [A restored folder paid for an election again](restored-folder-paid-for-an-election-again.md)
 
 ## Reviews of the fixes
 

@@ -51,6 +51,9 @@ type Flags struct {
 	About any
 }
 
+// Reference is empty if none was given.
+func (f *Flags) Reference() string { return f.reference }
+
 func (f *Flags) Add(flags *pflag.FlagSet) {
 	flags.StringVar(&f.dir, "payments", "", "the `folder` in which a payment is kept until its outcome is known (default that of --key, or else your own settings folder)")
 	// Pays once whenever the command is killed, even in its last instant. Off, because only the caller can tell a second run

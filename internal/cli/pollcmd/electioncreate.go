@@ -305,6 +305,9 @@ func (ec *electionCreation) launchContests(ctx context.Context, s *command.Sessi
 		r.Spec.RollRevision = revision
 	}
 	ec.launch.Registrar = ec.register.Registrar()
+	if err := ec.seekByReference(ctx, s, d); err != nil {
+		return err
+	}
 	e, failure := ec.launch.Request(ctx, d)
 	if e == nil {
 		return failure
