@@ -241,7 +241,8 @@ func TestOneChangeCodeServesAllAMembersContests(t *testing.T) {
 func TestTheQuoteNamesMembersWhoHaveNoConstituency(t *testing.T) {
 	u := newUnion(t, 14, "North", "South", "North", "South", "Nrth", "", "")
 	u.Write("election.yaml", twoSeats)
-	got := u.ask("election quote election.yaml").Warnings
+	u.Refused(command.ExitUsage, `may be a slip for "North"`, create)
+	got := u.ask("election quote election.yaml --leave-groups-out").Warnings
 	if all := strings.Join(got, "\n"); len(got) != 2 || !strings.Contains(all, `"Nrth", which has 2 members`) || !strings.Contains(all, "which has 4 members") {
 		t.Errorf("it warns:\n%s", all)
 	}
