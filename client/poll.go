@@ -192,7 +192,7 @@ func (n *Network) check(poll Poll, spec *api.JobSpec) error {
 		if err == nil {
 			_, err = organising.Conditions(spec.Questions, i, q.OnlyIf)
 		}
-		if err = cmp.Or(err, organising.CheckScale(spec.Questions[i])); err != nil {
+		if err = cmp.Or(err, organising.CheckScale(q.message())); err != nil {
 			return api.Refuse(api.Reason_REASON_MALFORMED, "question %d %v", i+1, err)
 		}
 	}
