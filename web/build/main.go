@@ -61,9 +61,24 @@ func bundle(web string) (map[string][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	files := make(map[string][]byte)
+	for _, entry := range bundles {
+		if err := bundleOne(folder, entry, files); err != nil {
+			return nil, err
+		}
+	}
+	return files, nil
+}
+
+func bundleOne(folder string, entry esbuild.EntryPoint, files map[string][]byte) error {
+	var plugins []esbuild.Plugin
+	if entry.OutputPath == "vote" {
+		plugins = append(plugins, withoutSharedPagesWords)
+	}
 	result := esbuild.Build(esbuild.BuildOptions{
+		Plugins:             plugins,
 		AbsWorkingDir:       folder,
-		EntryPointsAdvanced: bundles,
+		EntryPointsAdvanced: []esbuild.EntryPoint{entry},
 		Outdir:              "built",
 		Bundle:              true,
 		Format:              esbuild.FormatESModule,
@@ -76,11 +91,10 @@ func bundle(web string) (map[string][]byte, error) {
 		Loader:              map[string]esbuild.Loader{".svg": esbuild.LoaderDataURL},
 	})
 	if problems := append(result.Errors, result.Warnings...); len(problems) > 0 {
-		return nil, errors.New(strings.Join(esbuild.FormatMessages(problems, esbuild.FormatMessagesOptions{}), ""))
+		return errors.New(strings.Join(esbuild.FormatMessages(problems, esbuild.FormatMessagesOptions{}), ""))
 	}
-	files := make(map[string][]byte)
 	for _, file := range result.OutputFiles {
 		files[filepath.Base(file.Path)] = file.Contents
 	}
-	return files, nil
+	return nil
 }
