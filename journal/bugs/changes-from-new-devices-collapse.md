@@ -25,7 +25,7 @@
 
 ## Still open
 
-The tester's own case needs more than five cores for the nodes and the voters together, and was not run on more. On five it still collapses: 1,306 changes had receipts, against 1,941 before, on a machine too crowded to say whether that is a difference. Once the processors are full, each change that waits adds a notice a second at each of its gateways. If its download fails, it also asks for its fates again.
+The tester's own case needs more than five cores for the nodes and the voters together, and was not run on more. On five it still collapses: 1,306 and 2,358 changes had receipts in two runs, against 1,941 before, on a machine too crowded to tell them apart. With 2,200 voters it was 1,933, against 1,829. Once the processors are full, each change that waits adds a notice a second at each of its gateways. If its download fails, it also asks for its fates again.
 
 To pause a notice that had waited 1.5 s was tried once. The case collapsed all the same, though other work took half of the cores in that run. It was left out, since a pause also holds the seal. A change that kept its fates between tries could miss a later vote from another device.
 
