@@ -1,10 +1,9 @@
 import { connect, readPass, Refusal } from "../../module/quorumglass.js";
 import { dropStrayTaps } from "../common/taps.js";
 import { Booth } from "./booth.js";
-import { isBusySending, isShowing, startFrame } from "./frame.js";
+import { isShowing, startFrame } from "./frame.js";
 import { Hall } from "./hall.js";
 import { Holder, showKnownName } from "./holder.js";
-import { Pouch } from "./pouch.js";
 import { preview } from "./preview.js";
 import { Proxies } from "./proxies.js";
 import * as screens from "./screens.js";
@@ -38,12 +37,9 @@ async function start() {
   // The form does not wait for the prover. But it is fetched now, while this gateway is known to be up.
   network.prepare();
   const usePass = () => (person = new Holder(network, holder, opened, cameBack));
-  const enterHall = async (poll) => {
-    const pouch = new Pouch(pass);
-    const held = await pouch.gather(proxies);
-    pouch.watch(held, () => isBusySending() || location.reload());
+  const enterHall = (poll) => {
     person.watchForOthers(Boolean(opened) && !cameBack);
-    hall = new Hall(network, holder, pass, person, new Proxies(network, holder, pass, held, person));
+    hall = new Hall(network, holder, pass, person, new Proxies(network, holder, pass, proxies, person));
     return hall.enter(poll);
   };
   const onStandingRoll = (roll) => (roll.hasIssued(pass) ? enterHall() : Promise.reject(new Refusal("Ineligible", `roll ${roll.id} has no such pass`)));

@@ -8,7 +8,7 @@ import { Drawer } from "./storage.js";
 
 /** @import { Contest, Election, Network, Poll, Voter } from "../../module/quorumglass.js" */
 
-/** @typedef {{voter: Voter, pass: string, name: string, isOfAnotherLink?: boolean, isWithdrawn?: boolean}} Giver */
+/** @typedef {{voter: Voter, pass: string, name: string, isWithdrawn?: boolean}} Giver */
 /** @typedef {Contest & {whose?: () => string, giver?: Giver, isAlone?: boolean}} Vote is one member's, in a contest or in a poll that stands alone. */
 /** @typedef {Pick<Election, "title" | "description"> & {contests: Vote[]}} Sitting is all that one screen casts. */
 
@@ -23,20 +23,20 @@ export class Proxies {
    * @param {Network} network
    * @param {Voter} holder
    * @param {string} ownPass
-   * @param {import("./pouch.js").Held[]} held
+   * @param {{pass: string, name: string}[]} held
    * @param {import("./holder.js").Holder} person
    */
   constructor(network, holder, ownPass, held, person) {
     this.#network = network;
     this.#holder = { voter: holder, pass: ownPass };
     this.#person = person;
-    for (const { pass, name, isOfAnotherLink } of held) {
+    for (const { pass, name } of held) {
       const voter = readPass(pass);
       const isNew = voter.poll === holder.poll && voter.serial !== holder.serial && !this.#givers.some((giver) => giver.voter.serial === voter.serial);
-      if (isNew) this.#givers.push({ voter, pass, name, isOfAnotherLink });
+      if (isNew) this.#givers.push({ voter, pass, name });
     }
     this.programme = new Programmes(network, () => [this.#holder, ...this.#inForce]);
-    person.showProxies(() => this.#inForce.map(nameOf), () => this.#givers.filter(({ isWithdrawn, isOfAnotherLink }) => isWithdrawn && !isOfAnotherLink).map(nameOf));
+    person.showProxies(() => this.#inForce.map(nameOf), () => this.#givers.filter(({ isWithdrawn }) => isWithdrawn).map(nameOf));
   }
 
   get #inForce() {
