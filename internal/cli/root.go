@@ -103,7 +103,7 @@ func explainArgs(cmd *cobra.Command) {
 // release is set by the Makefile, from git.
 var release string
 
-func version() string { return "4.0 (" + build() + ")" }
+func version() string { return "4.1 (" + build() + ")" }
 
 // build is a tag, or a commit.
 func build() string {
