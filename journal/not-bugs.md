@@ -18,3 +18,9 @@ history and the faulty one leave the same bytes on every node that must decide. 
 The tests are in 71e4a018. Turning them round, to assert the loss, was rejected: such a test fails only when the product gets better.
 
 The last line has a partial mend that we did not build. Replicas could depose a leader that leaves forwarded writes unlogged, which would stop a lone liar. But overload also leaves writes unlogged, so a flood would cause elections at a close.
+
+## Listed again in version 4.1
+
+A promise that is broken is a bug, whether or not it can be mended. So five of these tests are back among [the known issues](../docs/known-issues.md#no-safe-fix): the site that is cut off, the dropped gateway, the voter who is still sending, the read-only keys and the heartbeats. No new fix was tried.
+
+The lone replica's test now passes, since [its silence hides no cut](workloads-of-version-4.md). One with three replicas has its place.

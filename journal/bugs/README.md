@@ -24,14 +24,25 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Replicas that stop applying can have the members of a short window blamed](lag-blames-a-short-window.md)
 - [A lying box beside a dead one has live members named](lying-box-shows-false-service.md)
 - [Four waits at gateways and boxes](waits-at-gateways-and-boxes.md)
+- [Boxes whose disks hang on dealings are ready, and polls are sold on them](hung-boxes-are-ready-and-sold.md)
+- [Full disks and dead boxes hide results and receipts](full-disks-and-dead-boxes-hide-results.md)
+- [Five outputs that leave out or spoil what an organiser needs](outputs-that-lose-or-spoil.md)
 - [What liars can still do, and other leads that now have tests](what-liars-can-still-do.md)
 - [Settings that an open wide poll forbids are reported as unsettled](refused-settings-called-unsettled.md)
 - [A gateway that is partly cut off or slow has a sound one named](faulty-gateway-has-a-sound-one-named.md)
+- [Each short motion waits for a gateway that is long dead](motion-waits-for-a-long-dead-gateway.md)
+- [One stranger's calls for missing blobs make every download wait](missing-blobs-fill-the-download-lane.md)
 - [A replica waited 3 s at its gate for a peer that had just failed](gate-waits-for-a-failed-peer.md)
 - [A summary of members by address is taken for a second roll](summary-sheet-taken-for-a-roll.md)
 - [The tally takes three or four round trips more than in version 2](tally-waits-for-the-boxes.md)
 - [Two limits on a receipt are missed by up to a fifth of a second](receipts-past-their-limits.md)
 - [Seals come late amid replicas' faults](seals-late-amid-replicas-faults.md)
+- [Old disks open without confirmed writes if no witness is up](old-disks-with-no-witness.md)
+- [A gateway took its own cut for the keepers' silence, and the reverse](gateways-cut-and-silent-keepers.md)
+- [A gateway that has not heard of its drop gives tickets](dropped-gateway-gives-tickets.md)
+- [A kill just after a payment's report made the same command pay again](paid-twice-after-the-report.md)
+- [A voter on a full link was given up in the middle of an upload](voter-on-a-full-link.md)
+- [A member whose keys folder is read-only gives no share](read-only-keys-give-no-share.md)
 - [Faults across a close lose voters, or leave no warning](faults-across-a-close.md)
 - [A voter whose ticket is slow to come can be lost with its gateway](slow-ticket.md)
 - [A replica that restarts while another is down may wait for it](restart-while-another-is-down.md)
@@ -70,7 +81,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Ballots in line are lost to an outage that lasts until the close + G](outage-that-outlasts-the-seal.md)
 - [A second answer was told that it was counted](second-answer-said-counted.md)
 - [Ordinary input was refused or garbled](ordinary-input-refused-or-garbled.md)
-- [A member whose keys folder is read-only gives no share](read-only-keys-give-no-share.md)
 - [Of two changes that waited out an outage, the earlier could replace the later](earlier-change-replaces-the-later.md)
 - [Three changes that began just before a close were lost with no warning](late-commands-lost-unwarned.md)
 - [A locked result was lost with the retention](locked-result-lost-with-the-retention.md)
@@ -183,7 +193,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A crowd that outnumbered the connections stopped receipts](crowd-outnumbers-the-connections.md)
 - [Large cookies shut a voter out](large-cookies.md)
 - [A sign-in site that is cut off keeps a dropped gateway](cut-off-sign-in-keeps-a-gateway.md)
-- [A kill just after a payment's report made the same command pay again](paid-twice-after-the-report.md)
 - [A shared phone voted as another member](shared-phone-voted-as-another.md)
 - [A second device's last screen misled, and a double tap on Cast threw](second-device-and-double-cast.md)
 - [A conditional question's result counted those who were never asked as blank](unasked-counted-as-blank.md)
@@ -206,7 +215,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [One consent to a rare weight let in every later one](one-consent-exposed-later-voters.md)
 - [A handover to copied folders closes a serving ledger](copied-newcomers-close-the-ledger.md)
 - [Four gaps in a gateway's new evidence](gaps-in-a-gateways-evidence.md)
-- [A gateway took its own cut for the keepers' silence, and the reverse](gateways-cut-and-silent-keepers.md)
 - [Two late seals after an outage](late-seals-after-an-outage.md)
 - [A lying replica keeps ballots in a lone gateway's queue, and others are lost](liar-fills-a-lone-gateways-queue.md)
 - [A voter whom a liar strung along asked the log only once](log-was-asked-only-once.md)
@@ -226,7 +234,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A gateway exited after a pause longer than the retention](gateway-exits-below-the-horizon.md)
 - [The default capacity sold more than had ever been served](default-capacity-oversold.md)
 - [Large polls took nodes past their memory](large-polls-fill-memory.md)
-- [A voter on a full link was given up in the middle of an upload](voter-on-a-full-link.md)
 - [A thin link was taken for dead boxes](slow-link-taken-for-dead.md)
 - [A quick store overrated a thin link](quick-store-overrated-a-thin-link.md)
 - [Relayed reads, blobs, hand-ins and beats were given up while they moved](fixed-waits-on-thin-links.md)
@@ -961,7 +968,6 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A change whose receipt never came blocked every later one](change-after-a-lost-receipt.md)
 - [A vote that was run again put a note before its JSON error](note-before-a-json-error.md)
 - [An early close called a poll's own gateway absent](early-close-blames-own-gateway.md)
-- [A gateway that has not heard of its drop gives tickets](dropped-gateway-gives-tickets.md)
 - [A new genesis file had only the first gateway's eras](new-genesis-lacks-eras.md)
 - [Review of the mends of trust and mail](review-of-trust-and-mail.md)
 - [A newcomer's box never heard of its era](new-box-never-hears-of-its-era.md)

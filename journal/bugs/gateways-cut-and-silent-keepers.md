@@ -14,4 +14,7 @@ Seed 188 then showed a gateway that was cut off for 0.4 s accusing the sound one
 
 **Cost.** The log records no outage of under a second. So that short a silence of most replicas, at a close, now warns, as does a lone replica's of under W however many gateways it has. A cut that an outage or an election mostly covers is still hidden. With a lone replica [it no longer is](../workloads-of-version-4.md).
 
+**Still open.** That hidden cut, and one that parts voters from a site with every node. An independent test of version 4.0 lost five voters of nine to each, with a clean result. No fix has been tried: the first is a rule of editions 4 and 5, and in the second no node sees anything.
+`TestBugAnOutageHidesTheCutOfASiteThatHasEveryGateway` and `TestBugACutThatOnlyVotersMeetLeavesNoWarning` are expected to fail.
+
 **Test.** `go test ./internal/lab/closes -run 'LoneReplicasGateways|WithOneReplica|BoxesThatAnswer|BrieflyCut'`.

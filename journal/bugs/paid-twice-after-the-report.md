@@ -21,6 +21,6 @@ The removal was then made the last system call before the exit, with the file he
 No exact fix exists while the same command, after an exit with 0, is a new payment. Whatever a process leaves, it has left before it exits, so a kill just then leaves the same.
 A second process could watch the exit code, but a container or a unit ends that one too, and the next payment would then be skipped in silence. A mark inside the file would only hide the moment from the test.
 
-So it is no longer listed as a bug. The window opens only after the result is printed, and the guide makes that the commit: run again only if no result was printed. Its examples all give a `--reference`.
+It stays open, with `TestBugAKillInAPaymentsLastInstantPaysTwice`, which takes a whole run for the killed one. The window opens only after the result is printed, and the guide makes that the commit: run again only if no result was printed. Its examples all give a `--reference`.
 
 **Test.** `go test ./internal/cli -run 'TestACommandThatIsKilledAfterItsReportPaysOnce|TestAPaymentWithAReferenceIsNeverMadeAgain'`

@@ -369,3 +369,19 @@ func TestAReferenceOfVersion3PaysForNoSecondRoll(t *testing.T) {
 	}
 	s.Refused(command.ExitUsage, "roll update 1", create)
 }
+
+// A kill between the removal of a saved payment and the exit leaves just what an exit with 0 does. The test cannot aim at
+// those microseconds, so it takes a whole run for the killed one.
+func TestBugAKillInAPaymentsLastInstantPaysTwice(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	s := clitest.New(t)
+	payee := s.Run("key new payee.key")
+	for range 2 {
+		s.Run("transfer " + payee + " 100")
+	}
+	if got := s.Run("balance --json " + payee); !strings.Contains(got, `"balance":100}`) {
+		t.Errorf("it paid twice: %s", got)
+	}
+}

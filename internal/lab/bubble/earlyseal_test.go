@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
@@ -69,4 +70,23 @@ func TestTheSealWaitsForGatewaysThatAreCutOffAtTheCloseAndIsMildOnlyAboutOne(t *
 			})
 		})
 	}
+}
+
+// The gateway dies while no poll is open, so nobody knocks at it until the motion opens.
+func TestBugAShortMotionWaitsForAGatewayThatIsLongDead(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	bubble.Run(t, bubble.Config{Replicas: 3, Gateways: 3}, func(t *testing.T, n *bubble.Network) {
+		n.Gateways[2].Kill()
+		time.Sleep(time.Minute)
+		spec := n.Spec(15 * time.Second)
+		spec.DecryptWindowMs = time.Hour.Milliseconds()
+		p := n.Request(spec)
+		_, err := p.Vote(0, voting.Answer{0})
+		check(t, err)
+		if waited := time.UnixMilli(p.Result().Job.Sealed.TimeMs).Sub(p.Closes); waited > time.Second {
+			t.Errorf("it was sealed %v after its close", waited)
+		}
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 // needing returns a poll that cannot end without the first operator, which is stopped, and the paths in its keys folder.
@@ -72,6 +73,22 @@ func TestAMemberThatCannotRegisterStillReadsItsSecretsAgain(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		if err := member.Ready(); err != nil {
 			t.Errorf("five seconds after the disk is well: %v", err)
+		}
+		r.wantCounted(p.Result())
+	})
+}
+
+// Folders in the files' places refuse every write, even root's. The member has its secrets in memory.
+func TestBugAMemberThatCannotWriteToItsKeysGivesNoShare(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	inEdition3(t, bubble.Config{}, 0, func(t *testing.T, r *rig) {
+		p, path := r.needing(20 * time.Second)
+		r.Operators[0].Start()
+		r.Operators[0].AwaitReady()
+		for _, file := range []string{path("epoch-1.key"), path(fmt.Sprintf("poll-%d.key", p.ID))} {
+			surely(0, errors.Join(os.Remove(file), os.Mkdir(file, 0o700)))
 		}
 		r.wantCounted(p.Result())
 	})

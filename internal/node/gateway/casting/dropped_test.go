@@ -13,6 +13,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
@@ -94,4 +95,26 @@ func TestAGatewayThatIsDroppedWhileCutOffIsToldByAnother(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Only voters can reach it.
+func TestBugAGatewayThatHasNotHeardOfItsDropLosesVotersWithNoWarning(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	run(t, bubble.Config{}, func(r *rig) {
+		p := r.poll(intake.Lead+30*time.Second, withAnHourToDecrypt)
+		r.cast(0, p.ballot(0)).receipt()
+		r.Gateways[0].Host.Shun(append(r.replicaHosts(), r.Gateways[1].Host)...)
+		settings := r.Genesis.Settings
+		settings.Gateways = settings.Gateways[1:]
+		r.amend(1, settings)
+		p.at(-time.Second)
+		voter := r.stub(0, p.ballot(1))
+		<-voter.held
+		p.at(0)
+		if sealed := r.AwaitStage(p.ID, api.Stage_STAGE_DECRYPTING).Sealed; voter.ticket != "" && sealed.Turnout.Ballots < 2 && sealed.Troubles == nil {
+			r.t.Error("a voter with a ticket is lost, and the seal does not warn")
+		}
+	})
 }

@@ -151,3 +151,18 @@ func TestBugAStrangerAtAVanishedVotersAddressHoldsTheSeal(t *testing.T) {
 		p.sealed(1, intake.W-2*prompt, intake.W+3*prompt)
 	})
 }
+
+func TestBugAnUploadAheadOfItsStubKeepsNoVoterAwaited(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	run(t, bubble.Config{}, func(r *rig) {
+		p := r.poll(open, withAnHourToDecrypt)
+		r.cast(0, p.ballot(0)).receipt()
+		data := p.ballot(1)
+		p.at(-prompt)
+		ticket := r.stub(1, data).room()
+		r.trickle(data, "", 3*intake.W) // to gateway 0, on a link that lets nothing else through meanwhile
+		r.cast(1, data, ticket).receipt()
+	})
+}

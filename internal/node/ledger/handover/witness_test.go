@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/node/gateway"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/witness"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
@@ -295,5 +296,16 @@ func TestAGatewayRestartsAfterEveryFounderWasReplaced(t *testing.T) {
 		k.Gateways[0].Stop()
 		start(k.Gateways[0])
 		openPoll(k.t, k.Network, time.Hour).requireAll()
+	})
+}
+
+// The only gateway saw the ballot, and stays off for the replicas' whole wait.
+func TestBugOldDisksOpenWithoutAConfirmedBallotIfNoWitnessIsUp(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	withKeepers(t, 2, 3, func(k *crew) {
+		k.putAllBack(snapshot)
+		k.requireClosed(k.Replicas...)
 	})
 }

@@ -1,0 +1,31 @@
+package box_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+)
+
+// Nobody is voting, so only the dealings of the first poll meet the hang.
+func TestBugBoxesThatHangOnDealingsAreReadyAndSold(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	runKeeping(t, time.Hour, func(k *keeping) {
+		for _, node := range k.Boxes[:2] {
+			defer k.disk(node).Hang()()
+		}
+		must(organising.New(k.Client).Request(k.Context(), k.Treasury, k.Spec(time.Hour)))
+		time.Sleep(30 * time.Second)
+		for _, node := range k.Boxes[:2] {
+			if node.Ready() == nil {
+				k.t.Errorf("%s says that it is ready, though its disk has hung for 30 s", node.Name)
+			}
+		}
+		if id, err := organising.New(k.Client).Request(k.Context(), k.Treasury, k.Spec(time.Hour)); err == nil {
+			k.t.Errorf("poll %d is sold on a shard that can store nothing", id)
+		}
+	})
+}

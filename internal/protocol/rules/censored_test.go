@@ -1,0 +1,27 @@
+package rules_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+)
+
+// The three are alive, but the replicas that hear them log none of their heartbeats.
+func TestBugHeartbeatsThatAreKeptOutTakeMostOfTheStakeFromTheDraw(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	w := boxedWorld(t, boxedGenesis())
+	w.must(w.away("op1", "op2", "op3"))
+	w.now = w.now.Add(72 * time.Hour)
+	w.apply(nil, 0)
+	spec := w.specV3()
+	spec.Committee = 2
+	if sold := w.submit(w.request("alice", spec), 0); sold.Err == nil {
+		w.must(draw(sold.Outcome.Job))
+		if job := w.disk.job(sold.Outcome.Job); job.MemberNumber(keyOf("op4")) != 0 && job.MemberNumber(keyOf("op5")) != 0 {
+			t.Error("the two operators that the liars chose are the whole committee")
+		}
+	}
+}
