@@ -1,6 +1,8 @@
 package organiser
 
 import (
+	"cmp"
+
 	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/organiser/store"
@@ -9,6 +11,25 @@ import (
 // KeepColumns notes how the latest file of the whole roll was read.
 func (r *Register) KeepColumns(columns roll.Columns) error {
 	return r.db.Set(r.ID, func(p *Poll) { p.Columns = &columns })
+}
+
+// KeepFirstColumns leaves any that are noted, since a command that is run again may read the first file otherwise than the members were.
+func (r *Register) KeepFirstColumns(columns roll.Columns) error {
+	return r.db.Set(r.ID, func(p *Poll) { p.Columns = cmp.Or(p.Columns, &columns) })
+}
+
+// NamesNobody reports whether it has no voter whom a file could name, as when it is new.
+func (r *Register) NamesNobody() (bool, error) {
+	p, err := r.db.Polls.Get(r.ID)
+	if err != nil || p.Issuing != nil || len(p.Recalled) > 0 {
+		return false, err
+	}
+	for v := range r.db.Members.Each(p, &err) {
+		if v.Key() != "" {
+			return false, nil
+		}
+	}
+	return err == nil, err
 }
 
 // Columns returns what [Register.KeepColumns] noted, which may be nothing.

@@ -258,7 +258,7 @@ func (cr *creation) issue(ctx context.Context, s *command.Session, c *client.Cli
 	}
 	defer register.Close()
 	if list.File != "" {
-		if err := register.KeepColumns(list.read); err != nil {
+		if err := register.KeepFirstColumns(list.read); err != nil {
 			return issuedView{}, err
 		}
 	}

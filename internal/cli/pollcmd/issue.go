@@ -100,6 +100,24 @@ func (l *lateIssue) run(ctx context.Context, s *command.Session, c *client.Clien
 		return err
 	}
 	defer l.register.Close()
+	isFirst, err := l.register.NamesNobody()
+	if err != nil {
+		return err
+	}
+	if err = l.readAndIssue(ctx, s, isFirst); isFirst && isOtherFirstRoll(err) {
+		l.source.asVersion40 = true
+		err = l.readAndIssue(ctx, s, isFirst)
+	}
+	return l.explainObstacle(err)
+}
+
+// readAndIssue notes how a register's first file is read, since later ones must be read alike.
+func (l *lateIssue) readAndIssue(ctx context.Context, s *command.Session, isFirst bool) (err error) {
+	if isFirst && l.source.Roll != "" {
+		if err := l.register.KeepColumns(roll.Columns{AsShown: !l.source.asVersion40}); err != nil {
+			return err
+		}
+	}
 	if err := l.source.follow(l.register, l.job.Spec()); err != nil {
 		return err
 	}
@@ -107,11 +125,11 @@ func (l *lateIssue) run(ctx context.Context, s *command.Session, c *client.Clien
 		return err
 	}
 	if !l.recall {
-		if err := needWitness(ctx, s, c); err != nil {
+		if err := needWitness(ctx, s, l.client); err != nil {
 			return err
 		}
 	}
-	return l.explainObstacle(l.resumeOrBegin(ctx, s))
+	return l.resumeOrBegin(ctx, s)
 }
 
 // needWitness comes before a voter is added, or given a new link.

@@ -1,6 +1,7 @@
 package pollcmd
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/spf13/pflag"
@@ -10,6 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 )
 
 // follow has the file read as the first of a register's roll was, but for what the flags say.
@@ -21,6 +23,12 @@ func (r *rollSource) follow(register *organiser.Register, spec *api.JobSpec) (er
 		r.RoundWeights = r.first.RoundWeights
 	}
 	return err
+}
+
+// isOtherFirstRoll is also true of the right file, if version 4.0 read it otherwise. Only the network's digest tells which did.
+func isOtherFirstRoll(err error) bool {
+	refusal, _ := errors.AsType[rollchange.Error](err)
+	return refusal.Obstacle == rollchange.OtherFirstRoll
 }
 
 // readLater reads a file of members for a standing roll that exists. It refuses to weigh or group them otherwise

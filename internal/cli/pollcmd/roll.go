@@ -47,6 +47,8 @@ type rollSource struct {
 	first roll.Columns
 	// earlier is that roll, or nil.
 	earlier *roll.Earlier
+	// asVersion40 has a first file read as it was up to that version. See [roll.Columns.AsShown].
+	asVersion40 bool
 	// roundsAnew says that RoundWeights was given, even if as 0.
 	roundsAnew bool
 }
@@ -150,7 +152,7 @@ func (r *rollSource) readSheet(sheet *roll.Sheet) (rollView, error) {
 	if err != nil {
 		return rollView{}, r.refusal(err, " (--member-column, --email-column, --name-column, --weight-column, --group-column, --no-header)")
 	}
-	asShown := r.earlier == nil || r.earlier.AsShown
+	asShown := !r.asVersion40 && (r.earlier == nil || r.earlier.AsShown)
 	if !asShown {
 		sheet.DropFormats(layout)
 	}
@@ -167,6 +169,9 @@ func (r *rollSource) readSheet(sheet *roll.Sheet) (rollView, error) {
 		if layout, err = r.earlier.Follow(sheet, layout); err != nil {
 			return rollView{}, err
 		}
+	}
+	if r.asVersion40 {
+		layout.ByFirstRow = func(roll.Voter) bool { return true }
 	}
 	layout.Decimals = min(layout.Decimals, sheet.Decimals(layout))
 	voters, err := sheet.Read(layout)

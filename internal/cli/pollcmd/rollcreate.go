@@ -177,8 +177,15 @@ func (rc *rollCreation) enrol(ctx context.Context, s *command.Session, id uint64
 		return register, err
 	}
 	rc.written.Title = cmp.Or(rc.written.Title, rc.written.Organiser, fmt.Sprint("Roll ", id))
-	if err = register.explain(register.StartStanding(register.made, rc.members, rc.written)); err == nil {
-		err = register.KeepColumns(rc.sample.read)
+	err = register.StartStanding(register.made, rc.members, rc.written)
+	if rc.restore != 0 && isOtherFirstRoll(err) {
+		rc.source.asVersion40 = true
+		if rc.members, rc.sample, err = rc.source.readList(readAtOnce); err == nil {
+			err = register.StartStanding(register.made, rc.members, rc.written)
+		}
+	}
+	if err = register.explain(err); err == nil {
+		err = register.KeepFirstColumns(rc.sample.read)
 	}
 	if err != nil {
 		register.Close()
