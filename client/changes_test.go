@@ -182,6 +182,19 @@ func TestBugAProgramThatHasShownNoListGivesALinkInAnotherGroup(t *testing.T) {
 	})
 }
 
+func TestBugARestartedProgramMovesNobodyOnceAVoterHasLeft(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	inUnion(t, []uint64{60, 10, 10, 10}, func(_ *testing.T, u *union) {
+		u.elect(seat("North"), seat("South"))
+		u.vote(u.north, 0)
+		u.want("", u.roll.Revoke(u.Context(), 0))
+		u.restart()
+		u.want("", u.roll.Move(u.Context(), 1, "South", u.members))
+	})
+}
+
 func TestBugAContestStillCountsThoseWhoWereMovedOut(t *testing.T) {
 	if bugtest.Open(t) {
 		return

@@ -53,6 +53,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A member could vote in two constituencies through a library](one-gateway-let-a-voter-move.md)
 - [A contest's size never falls](contest-size-never-falls.md)
 - [Replacing a holder's link shows whose proxies they hold](log-shows-a-holder.md)
+- [After a restart, one leaver who has voted stops every move](restarted-program-moves-nobody.md)
 
 ## Mended since, now a stated limit, or only in earlier versions
 
@@ -755,6 +756,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A kept decimal mark misread a file with the same separator](kept-mark-with-one-separator.md)
 - [`[1,500]` was two options](thousands-split-in-a-bare-list.md)
 - [A blank or misspelt region cost members their seat's vote](misspelt-region-lost-its-seat.md)
+- [A lost register could not be made again from its own file](own-file-restored-nothing.md)
 - [A restored folder paid for an election again](restored-folder-paid-for-an-election-again.md)
 
 ## Reviews of the fixes
@@ -805,6 +807,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A second reading of what the reviewers themselves changed](review-second-reader.md)
 - [Review: what voters, organisers and auditors are told](review-what-people-are-told.md)
 - [Review: the organiser's tools, by someone who had not written them](review-of-the-organisers-tools.md)
+- [Review: how a roll is read and changed](review-of-rolls-and-weights.md)
 - [Suspicions and smaller things: the clients, the console and the pages](suspicions-clients.md)
 - [Suspicions about the gateway, the operator and the audits](suspicions-gateway.md)
 - [Suspicions about the ledger, and what came of each](suspicions-replica.md)

@@ -1,0 +1,15 @@
+# After a restart, one leaver who has voted stops every move
+
+**Found by.** A tester of [the rule on weights](shares-voted-twice.md), which causes it. It is open.
+
+**Shows.** In a weighted election a member votes, and is revoked. The program restarts. Until the close, `move` of anybody else is refused, and so is `enlarge` with the list as it was, though nobody has gained weight. Nothing is changed or lost. The program that launched the election may do both.
+
+**Cause.** The ledger has no weights, so a program that did not see the launch cannot tell whether a list gives somebody more. It assumes so.
+
+| Option | Verdict |
+|---|---|
+| Believe a list if the roll has not grown, and no link was replaced | Dropped. A heavier link needs neither |
+| Let `move` pass | Dropped. Its list can give the mover the leaver's shares |
+| Have the caller give the list of the launch | It would work, and is a new part of both libraries |
+
+**Test.** `TestBugARestartedProgramMovesNobodyOnceAVoterHasLeft`.
