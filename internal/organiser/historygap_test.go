@@ -36,3 +36,34 @@ func TestACopyThatMissedAMemberLeavingAndReturningKnowsThatItDid(t *testing.T) {
 		o.refused(err, "another copy")
 	})
 }
+
+func TestTwoRollsOfOneDraftShareNoHistory(t *testing.T) {
+	inClub(t, func(o *office, _ *bubble.Network) {
+		o.draftRoll()
+		launchAndRemove := func(members ...uint32) {
+			o.run()
+			o.must(o.launching(o.Context()))
+			o.await(isOpen)
+			o.stop()
+			for _, member := range members {
+				o.must(o.AmendMember(o.Context(), o.id, member, nil))
+			}
+		}
+		ofDraft := o.backedUp()
+		launchAndRemove(2, 1)
+		ofFirst := o.backedUp()
+		o.restoreFrom(ofDraft)
+		launchAndRemove(1)
+		if members, err := o.db.History.MembersAt(o.poll(), 1); err != nil || members[1].Weight != 0 {
+			o.Errorf("once one had left the second roll, its members were %+v: %v", members, err)
+		}
+
+		o.restoreFrom(ofFirst)
+		_, err := o.db.History.MembersAt(o.poll(), 1)
+		o.refused(err, "another copy")
+		o.restoreFrom(ofFirst)
+		if members, err := o.db.History.MembersAt(o.poll(), 1); err != nil || members[1].Weight != 1 || members[2].Weight != 0 {
+			o.Errorf("once one had left the first roll, its members were %+v: %v", members, err)
+		}
+	})
+}

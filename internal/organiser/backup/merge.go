@@ -13,7 +13,11 @@ import (
 
 // merge puts a backup in the place of the store, but for what only the store can know.
 func merge(tx *store.Tables, replace func() error) error {
-	holders, err := spareHolders(tx)
+	before, err := tx.Polls.All()
+	if err != nil {
+		return err
+	}
+	holders, err := spareHolders(tx, before)
 	if err != nil {
 		return err
 	}
@@ -21,6 +25,7 @@ func merge(tx *store.Tables, replace func() error) error {
 		return explain(err)
 	}
 	polls, err := tx.Polls.All() // in which a standing roll's own row comes last, and so has the last word on it
+	err = errors.Join(err, dropStrayHistories(tx, before, polls))
 	for _, p := range polls {
 		mayBeOpen := p.Number != 0 && !p.HasClosed() // its close may have been moved since the backup
 		if mayBeOpen {
@@ -55,8 +60,7 @@ type holders struct {
 
 // spareHolders returns them by their poll's passKey.
 // A restore keeps them, since the network cannot tell who has those numbers, or at what address.
-func spareHolders(tx *store.Tables) (map[string]holders, error) {
-	polls, err := tx.Polls.All()
+func spareHolders(tx *store.Tables, polls []*store.Poll) (_ map[string]holders, err error) {
 	all := map[string]holders{}
 	for _, p := range polls {
 		if err == nil && p.IsRoll && p.Number != 0 {

@@ -43,6 +43,11 @@ func (t History) Note(p *Poll, change *rollchange.Change, members []Member, hasM
 	return nil
 }
 
+// Forget drops all that is kept under a standing roll's key.
+func (t History) Forget(p *Poll) error {
+	return exec(t.s, "DELETE FROM history WHERE registrar = ?", p.Job.Spec().GetRegistrar())
+}
+
 // DateLeavers enters those whom version 3.0 removed, once. It kept no history, but the log has the revision that ended each link.
 // Their weight is lost, and is taken for 1.
 func (t History) DateLeavers(p *Poll, proved *organising.VoterRoll) error {

@@ -167,8 +167,10 @@ func (s *Store) Delete(id string, check func(*Tables, []*Poll) error) error {
 		if err := exec(tx, "DELETE FROM polls "+which, id, p.IsRoll, p.rollID); err != nil {
 			return err
 		}
-		if err := exec(tx, "DELETE FROM history WHERE ? AND registrar = ?", p.IsRoll, p.Job.Spec().GetRegistrar()); err != nil {
-			return err
+		if p.IsRoll {
+			if err := (History{tx}).Forget(p); err != nil {
+				return err
+			}
 		}
 		if err := exec(tx, eraseDetails, id); err != nil {
 			return err
