@@ -181,7 +181,7 @@ func (s *PaperDesk) State() (PaperState, error) {
 	}
 	if signed != nil {
 		state.Digest = digestOfReturn(file)
-		state.Outdated = !strikesOff(signed, senders)
+		state.Outdated = !strikesOff(signed, senders) || s.desk.checkPaperCurrent(s.holder) == ErrListChanged // as after a restore
 	}
 	return state, cmp.Or(err, unread)
 }

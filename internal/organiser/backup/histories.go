@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
@@ -16,8 +15,7 @@ func dropStrayHistories(tx *store.Tables, before, after []*store.Poll) error {
 		if !was.IsRoll || was.Number == 0 {
 			continue
 		}
-		if at := slices.IndexFunc(after, func(p *store.Poll) bool { return p.ID == was.ID }); at >= 0 {
-			now := after[at]
+		if now := withID(after, was.ID); now != nil {
 			if passKey(now) == passKey(was) {
 				continue
 			}

@@ -27,6 +27,9 @@ func merge(tx *store.Tables, replace func() error) error {
 	polls, err := tx.Polls.All() // in which a standing roll's own row comes last, and so has the last word on it
 	err = errors.Join(err, dropStrayHistories(tx, before, polls))
 	for _, p := range polls {
+		if was := withID(before, p.ID); was != nil {
+			keepVerdicts(was, p)
+		}
 		mayBeOpen := p.Number != 0 && !p.HasClosed() // its close may have been moved since the backup
 		if mayBeOpen {
 			p.Paused = true
@@ -38,6 +41,14 @@ func merge(tx *store.Tables, replace func() error) error {
 		}
 	}
 	return err
+}
+
+// withID returns nil if there is none.
+func withID(polls []*store.Poll, id string) *store.Poll {
+	if at := slices.IndexFunc(polls, func(p *store.Poll) bool { return p.ID == id }); at >= 0 {
+		return polls[at]
+	}
+	return nil
 }
 
 // passKey is the same for two records of a poll if they make the same links.
