@@ -73,6 +73,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [The weight cast was called the organiser's count](weight-cast-called-the-organisers-count.md)
 - [The module opened a lock from dealings whose proofs it had not checked](module-opened-a-lock-from-unproved-dealings.md)
 - [After a restore, paper went by the wrong members, or could not be added](restore-broke-the-history-for-paper.md)
+- [A review of the fixes to elections, and of the module's check of dealings](review-of-elections.md)
 - [A restore brought back an outdated return, and hid a lack of quorum](restore-undid-a-count-and-a-quorum.md)
 - [A roll that was made again took the first one's history](second-roll-took-the-firsts-history.md)
 - [After a reset, a certificate named the archive of an undone result](certificate-named-an-undone-archive.md)

@@ -12,7 +12,9 @@ import { Evidence } from "../module/log/evidence.js";
 import { decode } from "../module/log/wire.js";
 import { cutsProxiesOff } from "../module/organising/closing.js";
 import { defaultCommittees, defaultDecryptWindowMs } from "../module/organising/committee.js";
+import { areProved } from "../module/organising/dealing.js";
 import { detailsFor } from "../module/organising/details.js";
+import { layoutOf } from "../module/organising/lock.js";
 import { minBallotsOf, spareOf, standingSpareOf, withSpare } from "../module/organising/room.js";
 import { owedCount } from "../module/organising/sizes.js";
 import { linksOf } from "../module/organising/voters.js";
@@ -32,6 +34,8 @@ import { voteInAPause } from "./pause.js";
 const shapeOf = ({ Kind, Options, Min, Max, Optional, Variance, Ties }) =>
   ({ kind: kinds[Kind], options: Options, min: Min, max: Max, optional: Optional, variance: Variance, ties: Ties });
 
+const memberOf = ({ Identity, KeyDigest }) => ({ identity: fromBase64(Identity), keyDigest: Uint8Array.from(KeyDigest) });
+
 const methods = {
   room: ({ Size, Places }) => ({ Own: withSpare(Size, spareOf(Size.voters)), Standing: withSpare(Size, standingSpareOf(Size.voters, Places)), MinBallots: minBallotsOf(Size.voters) }),
   committees({ CloseInMs, LatestInMs, Threshold, Present, Least }) {
@@ -42,6 +46,19 @@ const methods = {
     const options = spec.questions[0].options.map((text) => ({ text, description: `About ${text}`, picture: fromBase64(picture) }));
     const questions = spec.questions.map((question) => ({ ...question, categories: [] }));
     return detailsFor({ language: "en", translations, logo: fromBase64(picture), questions: [{ options }] }, { ...spec, questions }).attachment;
+  },
+  dealings({ Spec, ID, Members, Keys, Dealings }) {
+    const [id, questions, breakdowns, uses] = [fromBase64(ID), Spec.Questions.map(shapeOf), Spec.Breakdowns ?? [], Spec.Uses ?? []];
+    const job = {
+      version: 3, profile: "toy", network: id, id, members: Members.map(memberOf), threshold: Spec.Threshold, maxBallots: Spec.MaxBallots, maxWeight: Spec.MaxWeight,
+      groups: 0, questions, roll: 0, breakdowns, uses, groupMin: Spec.GroupMin, cellMin: Spec.CellMin, ignoresWeights: Spec.IgnoreWeights, lockKey: Uint8Array.from(Spec.LockKey),
+    };
+    const unnamed = (count) => Array(count).fill("");
+    const layout = layoutOf(job, {
+      ...job, maxVoters: job.maxBallots, groups: [], usedBreakdowns: uses, breakdowns: breakdowns.map((size) => ({ groups: unnamed(size) })),
+      questions: questions.map((question) => ({ ...question, options: unnamed(question.options) })),
+    });
+    return areProved(job, layout, Keys.map(fromBase64), Dealings.map((bytes, i) => ({ member: i + 1, bytes: fromBase64(bytes) })));
   },
   pause: voteInAPause,
   weigh,
@@ -95,7 +112,7 @@ const methods = {
       profile: "toy",
       network: fromBase64(id),
       id: fromBase64(id),
-      members: members.map(({ Identity, KeyDigest }) => ({ identity: fromBase64(Identity), keyDigest: Uint8Array.from(KeyDigest) })),
+      members: members.map(memberOf),
       threshold: spec.Threshold,
       maxBallots: spec.MaxBallots,
       maxWeight: spec.MaxWeight,

@@ -7,7 +7,7 @@ import { add, addProducts, addScaled, cut, multiply, power, q, reduce, unpack, v
 import { evaluate, interpolate } from "../prover/ntt.js";
 import { smudgingBound } from "../prover/slots.js";
 import { drawFrom } from "../prover/stream.js";
-import { innerProduct, mirrored, packedSize, proves } from "./proofcheck.js";
+import { innerProduct, mirrored, packedSize, proves, Transcript } from "./proofcheck.js";
 
 /**
  * @typedef {Record<string, any>} Layout is what layoutOf gives, in lock.js.
@@ -120,12 +120,12 @@ function isProved(job, setting, dealer, dealing) {
   const { t, degree, plane, planes, lines } = setting.layout;
   const hasA2 = (/** @type {number} */ seat) => seat >= t && seat <= job.members.length;
   const lengths = [degree, ...setting.polynomials.keys.map((_, i) => sum(lines) + (hasA2(i + 1) ? degree + plane * planes : 0))];
-  const bodySize = sum(lengths.map(packedSize));
-  const [b, ...slices] = cut(dealing, ...lengths.map(packedSize)).map((/** @type {Uint8Array} */ packed, /** @type {number} */ i) => unpack(packed, lengths[i]));
+  const body = dealing.subarray(0, sum(lengths.map(packedSize)));
+  const transcript = new Transcript(dealing, new Chain3("dealing-proof", jobDigest(job)).absorbNumbers(dealer).absorb(body));
+  const [b, ...slices] = lengths.map((length) => transcript.elements(length));
   const statement = statementOf(setting, b, slices);
-  const chain = new Chain3("dealing-proof", jobDigest(job)).absorbNumbers(dealer).absorb(dealing.subarray(0, bodySize));
   const [size] = sizes[/** @type {keyof typeof sizes} */ (job.profile)].filter(({ most }) => statement.trits <= most);
-  return proves(size, statement, chain, dealing.subarray(bodySize));
+  return proves(size, statement, transcript);
 }
 
 /** Checks wait their turn, so that those of a whole election hold up other work for no longer than one does. */

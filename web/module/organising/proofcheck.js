@@ -4,7 +4,7 @@
 import { concat, equal } from "../bytes.js";
 import { taggedHash, tags } from "../crypto/chain.js";
 import * as cubic from "../prover/extension.js";
-import { addDot, addScaled, multiply, power, powersOf, q, reduce, toWords, unpack, vector } from "../prover/field.js";
+import { addDot, addScaled, multiply, pack, power, powersOf, q, reduce, toWords, unpack, vector } from "../prover/field.js";
 import { evaluate } from "../prover/ntt.js";
 import { drawFrom } from "../prover/stream.js";
 
@@ -41,8 +41,8 @@ const isSame = (a, b) => cubic.minus(a, b).every((/** @type {number} */ part) =>
 /** Σ factor·value, for values of the extension. @type {(factors: Float64Array, values: Float64Array[]) => Float64Array} */
 const mixed = (factors, values) => factors.reduce((sum, factor, i) => addScaled(sum, values[i], factor), vector(3));
 
-/** Reads a proof from the front. What the prover sent before a draw goes into the chain. */
-class Transcript {
+/** Reads a dealing from the front. What the prover sent before a draw goes into the chain. */
+export class Transcript {
   #rest;
 
   /**
@@ -52,18 +52,18 @@ class Transcript {
   constructor(proof, chain) {
     this.#rest = proof;
     this.chain = chain;
-    this.isCutShort = false;
+    this.isMalformed = false;
   }
 
   get isAtItsEnd() {
-    return this.#rest.length === 0 && !this.isCutShort;
+    return this.#rest.length === 0 && !this.isMalformed;
   }
 
   /** @param {number} size */
   bytes(size) {
     const taken = new Uint8Array(size);
     taken.set(this.#rest.subarray(0, size));
-    this.isCutShort ||= this.#rest.length < size;
+    this.isMalformed ||= this.#rest.length < size;
     this.#rest = this.#rest.subarray(size);
     return taken;
   }
@@ -75,9 +75,16 @@ class Transcript {
     return taken;
   }
 
+  /** Each vector has one spelling: no element reaches q, and no padding is set. @type {(count: number, packed?: Uint8Array) => Float64Array} */
+  elements(count, packed = this.bytes(packedSize(count))) {
+    const elements = unpack(packed, count);
+    this.isMalformed ||= !equal(pack(elements), packed);
+    return elements;
+  }
+
   /** @type {(count: number, length: number) => Float64Array[]} */
   sentRows(count, length) {
-    return inRows(unpack(this.sentBytes(packedSize(count * length)), count * length), length);
+    return inRows(this.elements(count * length, this.sentBytes(packedSize(count * length))), length);
   }
 
   /** @type {(count: number, length: number) => Float64Array[]} */
@@ -120,13 +127,13 @@ function rootAbove(transcript, width, leaves) {
 }
 
 /**
- * The chain has what the proof is bound to. S must be a power of two. It leaves vectors to be wiped.
- * @type {(sizes: Sizes, statement: Statement, chain: Chain, proof: Uint8Array) => boolean}
+ * The transcript has reached the proof, and its chain has what that is bound to. S must be a power of two. It leaves vectors to be wiped.
+ * @type {(sizes: Sizes, statement: Statement, transcript: Transcript) => boolean}
  */
-export function proves({ L, S, T, G }, statement, chain, proof) {
+export function proves({ L, S, T, G }, statement, transcript) {
   const [K, R] = [L + T + 3, Math.ceil(statement.trits / L)];
   const [U, height] = [3 * K - L - 2, R + 3 * repetitions];
-  const transcript = new Transcript(proof, chain.absorbNumbers(statement.trits, L, S, T, G));
+  const chain = transcript.chain.absorbNumbers(statement.trits, L, S, T, G);
   const root = transcript.sentBytes(32);
   const alphas = transcript.drawnRows(repetitions, R);
   const [sigmas] = transcript.sentRows(1, repetitions);
@@ -154,7 +161,7 @@ export function proves({ L, S, T, G }, statement, chain, proof) {
   });
   const areFoldsRight = foldedRows.every((f, d) => isSame(cubic.dot([f], zeta), cubic.plus(mixed(gammas[d], atZeta), atZeta[height + d])));
 
-  const opened = inRows(unpack(transcript.bytes(packedSize(T * height)), T * height), height);
+  const opened = inRows(transcript.elements(T * height), height);
   const leaves = new Map(columns.map((/** @type {number} */ column, /** @type {number} */ i) => {
     const powers = powersOf(pointAt(S, column), K);
     const masks = foldedRows.map((f, d) => reduce(innerProduct(f, powers) - innerProduct(gammas[d], opened[i])));
