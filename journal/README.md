@@ -246,6 +246,7 @@ before this repository and is not in it.
 | [a-box-that-cannot-write](a-box-that-cannot-write.md) | how a box on a full or read-only disk still gives ballots and totals |
 | [suspects-on-disks](suspects-on-disks.md) | what was suspected of boxes and members, and what came of each |
 | [stating-not-guessing](stating-not-guessing.md) | why a motion's sides, the decimal mark and prices in lists are stated, and no longer guessed |
+| [seeded-elections](seeded-elections.md) | one model for the console, the commands and both libraries, and what it found |
 | [a-line-of-polls](a-line-of-polls.md) | why 3,000 polls at one close all ran late, and how they now end one after another |
 | [the-final-figures](the-final-figures.md) | every run of one late build, beside 2.1 and in overload |
 | [the-figures-of-version-4](the-figures-of-version-4.md) | every run beside 3.1 and version 1, one shard against two, and where the time goes |
