@@ -25,6 +25,8 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A lying box beside a dead one has live members named](lying-box-shows-false-service.md)
 - [Four waits at gateways and boxes](waits-at-gateways-and-boxes.md)
 - [Boxes whose disks hang on dealings are ready, and polls are sold on them](hung-boxes-are-ready-and-sold.md)
+- [The timer kept an early voter from gateways that 3.1 reached](timer-kept-voters-from-gateways.md)
+- [A member that starts beside a silent replica gives no share for 5 s](member-starts-beside-a-silent-replica.md)
 - [Full disks and dead boxes hide results and receipts](full-disks-and-dead-boxes-hide-results.md)
 - [Five outputs that leave out or spoil what an organiser needs](outputs-that-lose-or-spoil.md)
 - [What liars can still do, and other leads that now have tests](what-liars-can-still-do.md)
@@ -166,7 +168,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [No result could be read while two boxes of four were lost](result-needed-q-boxes.md)
 - [A replica's start waited for a compaction that synced its tables one by one](start-waited-for-a-compaction.md)
 - [One padded command could give replicas of 3.1 and of 4 different states](padded-command-parts-the-builds.md)
-- [The timer kept an early voter from gateways that 3.1 reached](timer-kept-voters-from-gateways.md)
 - [A stub that came while its connection waited was dated late](stub-dated-after-its-turn.md)
 - [Readers were told that the others served, against a gateway's word](others-served-against-a-word.md)
 - [A receipt that proved a fork was called a bad receipt](fork-called-a-bad-receipt.md)

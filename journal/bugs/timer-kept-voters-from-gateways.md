@@ -8,4 +8,6 @@
 
 **Fix.** They keep the soonest time at which each gateway could have been tried with no timer, and catch up with that in the last 30 s. Their uploads catch up too, or the honest gateway would give them up while they waited 16 s at each swallower.
 
+**Still open.** One honest gateway is promised to be enough, but a voter of the last 30 s gets past only a few that swallow their ballot. An independent review of version 4.0 pointed that out. No fix has been tried: going on sooner [costs a crowd dear](../review-of-crowds.md). `TestBugALateVoterDoesNotReachAnHonestGatewayBehindFourThatSwallow` is expected to fail, on the policy's model.
+
 **Test.** `TestAnHonestGatewayIsFoundBehindAsManyFaultyOnesAsInVersion31`, and two vectors.

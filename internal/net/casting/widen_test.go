@@ -3,6 +3,8 @@ package casting
 import (
 	"slices"
 	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 // reached returns when each of some gateways, which all behave alike, was first sent anything.
@@ -59,6 +61,18 @@ func TestAnHonestGatewayIsFoundBehindAsManyFaultyOnesAsInVersion31(t *testing.T)
 				}
 			}
 		}
+	}
+}
+
+func TestBugALateVoterDoesNotReachAnHonestGatewayBehindFourThatSwallow(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	const honest = 4
+	v := vector{Closes: 20_000, Voters: 100}
+	v.play(append(slices.Repeat([]conduct{swallows}, honest), closedAt(v.Closes, horizon)))
+	if !slices.ContainsFunc(v.Turns, func(t turn) bool { return t.At < v.Closes && slices.Contains(t.Stubs, honest) }) {
+		t.Error("the honest gateway does not hear of the voter before the close, so it neither awaits them nor warns")
 	}
 }
 
