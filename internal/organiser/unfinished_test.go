@@ -211,3 +211,29 @@ func TestNewLinksFollowInvitationsThatWentFromARollsPoll(t *testing.T) {
 		o.wantMail(front)
 	})
 }
+
+func TestANewLinkThatAClosedElectionHadYetToSendGoesFromTheRoll(t *testing.T) {
+	inElection(t, func(o *office, front string, _ []ContestStatus) {
+		o.must(o.AmendMember(o.Context(), o.id, 1, new(rollchange.Renewal)))
+		o.must(o.Cancel(o.Context(), o.id))
+		o.readContests()
+		o.Outbox.NewSender("").Step(o.Context()) // which has no mail server
+		o.wantMail(o.id)
+		o.wantMail(front, 1)
+		o.wantListed(front, "new-link")
+	})
+}
+
+func TestARestorePausesNoRollThatHasNothingToRepeat(t *testing.T) {
+	inElection(t, func(o *office, front string, _ []ContestStatus) {
+		o.restoreAt(o)
+		if roll, err := o.Status(front); err != nil || roll.Paused || !o.status().Paused {
+			t.Errorf("paused is %t of the roll, and %t of its election: %v", roll.Paused, o.status().Paused, err)
+		}
+		o.must(o.db.Set(front, func(p *Poll) { p.Inviting = true }))
+		o.restoreAt(o)
+		if roll, err := o.Status(front); err != nil || !roll.Paused {
+			t.Errorf("a roll that sends invitations is not paused: %v", err)
+		}
+	})
+}

@@ -31,11 +31,13 @@ func merge(tx *store.Tables, replace func() error) error {
 			keepVerdicts(was, p)
 		}
 		mayBeOpen := p.Number != 0 && !p.HasClosed() // its close may have been moved since the backup
-		if mayBeOpen {
+		// A roll that has nothing to repeat would only hold up the new links that it is given later.
+		waiting, unread := tx.Messages.CountWaiting(p.ID)
+		if mayBeOpen && (!p.IsRoll || p.Inviting || waiting > 0) {
 			p.Paused = true
 			p.MailTrouble = "This poll comes from a backup, which does not know what was sent or replaced after it was made. Going on may repeat some messages."
 		}
-		err = errors.Join(err, keepHolders(tx, p, holders[passKey(p)]), tx.Polls.Put(p))
+		err = errors.Join(err, unread, keepHolders(tx, p, holders[passKey(p)]), tx.Polls.Put(p))
 		if mayBeOpen { // the backup has no message for those holders
 			err = errors.Join(err, tx.Messages.QueueInvitations(p))
 		}

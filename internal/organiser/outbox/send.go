@@ -68,8 +68,14 @@ func (s *Sender) learnSites(ctx context.Context) {
 	}
 }
 
+// pollsWithMail also drops what waits in closed polls, since one that ends at once is never tended again.
 func (s *Sender) pollsWithMail() []*store.Poll {
 	polls, _ := s.db.Polls.WithMail(s.only) // if the disk fails, so does every page
+	for _, p := range polls {
+		if p.HasClosed() {
+			s.QueueWhatIsDue(p.ID) // if this fails, the next step tries again
+		}
+	}
 	return slices.DeleteFunc(polls, func(p *store.Poll) bool { return p.Paused || p.Stage() != store.Voting })
 }
 

@@ -139,9 +139,23 @@ func (t Messages) RetryHeld(poll string) error {
 	return exec(t.s, "UPDATE messages SET state = 'waiting', tries = 0, detail = '' WHERE poll = ? AND state = 'failed' AND time_ms = ?", poll, refusedBefore)
 }
 
-// DropWaiting is for a poll that has closed.
+// DropWaiting is for a poll that has closed. A new link serves in later votes too, so its standing roll sends those instead.
 func (t Messages) DropWaiting(poll string) error {
-	return exec(t.s, "UPDATE messages SET state = 'dropped', detail = ? WHERE poll = ? AND state = 'waiting'", closedFirst, poll)
+	renewed, err := column[uint32](t.s, `SELECT voter FROM messages WHERE poll = ? AND state = 'waiting'
+		AND EXISTS (SELECT 1 FROM new_links WHERE id = voter AND made > given)`, poll)
+	if err != nil {
+		return err
+	}
+	err = exec(t.s, "UPDATE messages SET state = 'dropped', detail = ? WHERE poll = ? AND state = 'waiting'", closedFirst, poll)
+	if err != nil || len(renewed) == 0 {
+		return err
+	}
+	p, err := Polls(t).Get(poll)
+	if err != nil || p.Standing == nil || p.IsRoll {
+		return err
+	}
+	_, err = t.queue(p.Standing.Front, KindInvitation, "v.id IN (SELECT value FROM json_each(?)) AND "+awaitsLink, asJSON(renewed))
+	return err
 }
 
 // Forget deletes all of one voter's.
