@@ -201,6 +201,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A shared phone voted as another member](shared-phone-voted-as-another.md)
 - [A second device's last screen misled, and a double tap on Cast threw](second-device-and-double-cast.md)
 - [A conditional question's result counted those who were never asked as blank](unasked-counted-as-blank.md)
+- [A scale from "5 Excellent" to "1 Poor" gave a mean of 1 for Excellent](numbered-words-count-as-other-numbers.md)
 - [A scale of 0 to 10 reported its mean one too high](scale-from-zero-counted-from-one.md)
 - [A ballot dropped its conditions if its details failed to load once](ballot-drops-its-conditions.md)
 - [A holder's open page never learnt of their proxies](open-page-never-learns-of-proxies.md)
@@ -741,6 +742,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A double click checked a member in and out again](double-click-checks-in-and-out.md)
 - [A proxy was taken from a namesake](proxy-from-a-namesake.md)
 - [A member who had voted in one contest was not reminded, and got no new link](half-voted-member-gets-no-new-link.md)
+- [A new link was never sent if its poll closed first, or after a restore](close-strands-a-new-link.md)
 - [Givers were left with dead links, and holders without their proxies, and nobody was told](givers-left-with-dead-links.md)
 - [A removed owner made themselves owner again](removed-owner-finishes-a-request.md)
 - [A proxy freed a member's sign-in](proxy-frees-a-sign-in.md)
@@ -770,6 +772,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A review of pauses, dates and the drain](review-of-the-seal-under-overload.md)
 - [Second review: "in line", the naming of voters, and knocks](review-2-casting.md)
 - [Second review: the clients, the audits, the console and the pages](review-2-clients.md)
+- [A review of version 4.1's fixes to the console and the voting page](review-of-the-console-and-the-voting-page.md)
 - [Second review of the gateway's, the operator's and the units' fixes, by somebody who did not write them](review-2-gateway.md)
 - [Second review: the lab, the tests that it changed, and the heartbeats' rota](review-2-lab.md)
 - [Second review: the ledger under overload](review-2-ledger.md)
