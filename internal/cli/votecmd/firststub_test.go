@@ -91,6 +91,25 @@ func (a assembly) clientBehind(meddle func(http.RoundTripper, *http.Request) (*h
 	return voting.New(c)
 }
 
+// behindFirstGateway returns a voter who can reach no other.
+func (a assembly) behindFirstGateway() *voting.Client {
+	return a.clientBehind(func(link http.RoundTripper, request *http.Request) (*http.Response, error) {
+		if !strings.HasPrefix(request.URL.String(), a.Genesis.Gateways[0].URL) {
+			return nil, io.ErrClosedPipe
+		}
+		return link.RoundTrip(request)
+	})
+}
+
+func (a assembly) wantNoBallots(polls []*bubble.Poll) {
+	for _, poll := range polls {
+		job, err := a.Client.Job(a.Context(), poll.ID)
+		if a.must(err); job.Turnout.GetBallots() != 0 {
+			a.t.Errorf("poll %d has a ballot", poll.ID)
+		}
+	}
+}
+
 // atVersion40 has gateways seem to list no limits or elections, and to lack details until some time.
 func (a assembly) atVersion40(detailsCome time.Time) *voting.Client {
 	return a.clientBehind(func(link http.RoundTripper, request *http.Request) (*http.Response, error) {
@@ -215,12 +234,7 @@ func TestAnElectionOnAnOldListGetsNoAnswersThatMayBeAnothers(t *testing.T) {
 	bubble.Run(t, bubble.Config{Gateways: 2}, func(t *testing.T, n *bubble.Network) {
 		a := convene(t, n, 2)
 		first := a.launch(a.contests(time.Hour, time.Hour))
-		voter := a.clientBehind(func(link http.RoundTripper, request *http.Request) (*http.Response, error) {
-			if !strings.HasPrefix(request.URL.String(), n.Genesis.Gateways[0].URL) {
-				return nil, io.ErrClosedPipe
-			}
-			return link.RoundTrip(request)
-		})
+		voter := a.behindFirstGateway()
 		time.Sleep(time.Second)
 		n.Gateways[0].Host.Shun(n.Replicas[0].Host)
 		a.launch(a.contests(time.Hour, time.Hour))
@@ -228,12 +242,7 @@ func TestAnElectionOnAnOldListGetsNoAnswersThatMayBeAnothers(t *testing.T) {
 		if _, err := a.voteFor(time.Minute, booth{dir: t.TempDir(), client: voter}, "red", "green"); !command.Is[*voting.ChoiceError](err) {
 			t.Errorf("got %v; want a choice", err)
 		}
-		for _, poll := range first {
-			job, err := n.Client.Job(n.Context(), poll.ID)
-			if a.must(err); job.Turnout.GetBallots() != 0 {
-				t.Errorf("poll %d has a ballot", poll.ID)
-			}
-		}
+		a.wantNoBallots(first)
 	})
 }
 

@@ -85,8 +85,12 @@ func (b *booth) castIfElection(ctx context.Context, unchosen error) error {
 		return err
 	}
 	b.heldBack.hold()
+	isGuessed, err := b.recallSheetGuess(ctx, sheet, booths)
+	if err != nil {
+		return explainUnfound(err)
+	}
 	// A sheet whose questions the voter has answered at the terminal is no guess.
-	if confirm := b.client.SheetConfirmation(sheet); confirm != nil && (b.isCasting() || b.terminal == nil) {
+	if confirm := b.client.SheetConfirmation(sheet); confirm != nil && (isGuessed || b.isCasting() || b.terminal == nil) {
 		wrong, err := b.castGuessed(ctx, sheet, booths, func(ctx context.Context) (*voting.Sheet, error) { return sheet, confirm(ctx) })
 		return cmp.Or(explainUnfound(wrong), err)
 	}

@@ -6,11 +6,14 @@ package votecmd
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
@@ -44,6 +47,32 @@ func (b *booth) castWithoutDetails(ctx context.Context, choice *voting.ChoiceErr
 		return sheet, err
 	})
 	return wrong == nil, err
+}
+
+// recallSheetGuess is [booth.recallGuess] for a run that gives no answers. The sheet is
+// confirmed as a whole, since each contest by itself would take the others for its rivals.
+func (b *booth) recallSheetGuess(ctx context.Context, sheet *voting.Sheet, booths []*booth) (isGuessed bool, _ error) {
+	if b.isCasting() {
+		return false, nil
+	}
+	var tries []time.Time
+	for _, one := range booths {
+		path := one.pathOf(one.lastKeptTurn(), guessedExtension)
+		if tried, err := readTime(path); err != nil {
+			return false, command.WithHint(err, "%s cannot be read; name another folder with --save-in", path)
+		} else if !tried.IsZero() {
+			tries = append(tries, tried)
+		}
+	}
+	if tries == nil {
+		return false, nil
+	}
+	if tried, _ := readTime(b.triedPath()); !tried.IsZero() { // a run before that may have learnt of no poll
+		tries = append(tries, tried)
+	}
+	ctx, cancel := b.LimitStall(ctx)
+	defer cancel()
+	return true, b.client.CheckSheetMeant(ctx, sheet, slices.MinFunc(tries, time.Time.Compare))
 }
 
 // castGuessed uploads no ballot until verify has given the true sheet. If that shows the guess to be wrong, it returns only why.
