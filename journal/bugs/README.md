@@ -156,6 +156,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 ## Mended
 
+- [A contest past its retention lost the others' voters, with no warning](outlived-contest-lost-voters.md)
 - [Nearly full boxes never freed expired ballots](full-boxes-keep-expired-ballots.md)
 - [New polls, a restart or a handover silenced an operator whose disk was slow](keyring-syncs-silence-an-operator.md)
 - [A page's stubs waited in line behind its own look-ups](stubs-waited-behind-look-ups.md)
@@ -769,6 +770,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 Each is by somebody who had not written the fix, and who tried to break it.
 
+- [Review of the gateways' and the voters' clients' fixes in version 4.1](review-of-gateways-and-voters-clients.md)
 - [A review of pauses, dates and the drain](review-of-the-seal-under-overload.md)
 - [Second review: "in line", the naming of voters, and knocks](review-2-casting.md)
 - [Second review: the clients, the audits, the console and the pages](review-2-clients.md)
@@ -971,6 +973,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Two gateways of version 3.0 end a notice](notice-meets-old-gateways.md)
 - [A change on the first device, after one elsewhere, was lost unwarned](overtaken-change-lost-unwarned.md)
 - [A voter's earlier change ended their later notice](earlier-change-ends-a-notice.md)
+- [A run with no answers threw a guessed election's ballots away, or cast them in the wrong one](rerun-with-no-answers-misjudged-a-guess.md)
 - [A later run sent the ballot of a wrong guess](later-run-sent-a-wrong-guess.md)
 - [A change that was repeated in a later login undid a later one](repeat-in-a-later-login.md)
 - [A late change held the seal, and the result warned of voters who were counted](late-notice-holds-the-seal.md)

@@ -41,7 +41,7 @@ func newSheetView(sheet *voting.Sheet, booths []*booth, failure error) (v sheetV
 		verdict := command.Judge(err)
 		cast.Outcome, cast.Reason, cast.Error, cast.Hint = "refused", verdict.Reason, verdict.Error, verdict.Hint
 		if !slices.Contains([]int{command.ExitRefused, command.ExitPollFailed, command.ExitUsage}, verdict.Code) {
-			cast.Outcome, isSettled = "unknown", false
+			cast.Outcome, isSettled = "unknown", isSettled && contest.Outlived // of which no later run can learn more
 		}
 	}
 	return v, isSettled

@@ -232,14 +232,16 @@ func (b *booth) noteElection(sheet *voting.Sheet) error {
 	if _, err := os.Stat(b.electionPath()); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return durable.WriteFile(b.electionPath(), fmt.Append(nil, sheet.Contests[0].Job.Id), 0o600)
+	// A later run finds the election by this poll's details, which go with its retention.
+	last := slices.MaxFunc(sheet.Contests, func(a, b election.Contest) int { return cmp.Compare(a.Job.ClosesMs(), b.Job.ClosesMs()) })
+	return durable.WriteFile(b.electionPath(), fmt.Append(nil, last.Job.Id), 0o600)
 }
 
 // castAll has each booth's own writes follow one of the run's.
 func castAll(ctx context.Context, sheet *voting.Sheet, booths []*booth, after *write) error {
-	return election.Each(ctx, sheet.Contests, len(booths), func(ctx context.Context, i int, _ election.Contest) error {
+	return election.Each(ctx, sheet.Contests, len(booths), func(ctx context.Context, i int, contest election.Contest) error {
 		one := booths[i]
-		if one.disk = (&disk{last: after}); len(one.args) == 0 && !one.hasBallot() {
+		if one.disk = (&disk{last: after}); (len(one.args) == 0 || contest.Outlived) && !one.hasBallot() {
 			return api.Refuse(api.Reason_REASON_TOO_LATE, "poll %d has closed", one.id)
 		}
 		return one.cast(ctx)

@@ -59,7 +59,7 @@ func Find(ctx context.Context, c *client.Client, poll uint64) (*Election, error)
 	}
 	strangers, err := e.Gather(ctx, c, jobs)
 	if err == nil {
-		e.placeOutlived(slices.DeleteFunc(strangers, func(job *api.Job) bool { return !client.Outlived(c.Genesis(), job) }))
+		e.PlaceOutlived(slices.DeleteFunc(strangers, func(job *api.Job) bool { return !client.Outlived(c.Genesis(), job) }))
 	}
 	return e, err
 }

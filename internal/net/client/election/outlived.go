@@ -16,11 +16,11 @@ func hasOutlived(c *client.Client, job *api.Job, err error) bool {
 	return api.ReasonOf(err) == api.Reason_REASON_GONE && client.Outlived(c.Genesis(), job)
 }
 
-// placeOutlived gives a poll to each contest that has none. It is given polls with no details, by rising number.
+// PlaceOutlived gives a poll to each contest that has none. It is given polls with no details, by rising number.
 //
 // A launch goes in the ballot's order. So if the election's earliest known poll is 12, for its second contest, the first
 // contest's is the last like it before 12, and the third's is the first like it after 12. Other elections' lie further out.
-func (e *Election) placeOutlived(jobs []*api.Job) {
+func (e *Election) PlaceOutlived(jobs []*api.Job) {
 	var earliest Contest
 	for _, contest := range e.Contests {
 		if contest.Job != nil && (earliest.Job == nil || contest.Job.Id < earliest.Job.Id) {

@@ -39,7 +39,7 @@ func TestAnOutlivedPollIsPlacedByTheOrderOfTheLaunch(t *testing.T) {
 				e.Contests[place].Job = nil
 			}
 		}
-		if e.placeOutlived(jobs); !slices.Equal(e.Polls(), c.Want) {
+		if e.PlaceOutlived(jobs); !slices.Equal(e.Polls(), c.Want) {
 			t.Errorf("%s: the polls are %v, and not %v", c.Name, e.Polls(), c.Want)
 		}
 	}

@@ -126,13 +126,17 @@ func (c *Client) fetchDetails(ctx context.Context, known *proofs, jobs []*api.Jo
 // gather fills in a member's contests from a list, and returns its polls that are no part of the election.
 // No answer can be meant for a poll that would not admit it, so the details of the other constituencies are not fetched.
 func (c *Client) gather(ctx context.Context, known *proofs, e *election.Election, pass client.Pass, list agenda) (strangers []*api.Job, _ error) {
-	var own []*api.Job
+	var own, outlived []*api.Job
 	mine := e.For(pass.Group)
 	// The closed come last, since a gateway that has lost the ledger may still list one as open.
 	for _, job := range append(list.records(), recordsOf(list.closed)...) {
 		if place := e.PlaceOf(job); place < 0 {
 			strangers = append(strangers, job)
-		} else if slices.ContainsFunc(mine, func(contest election.Contest) bool { return contest.Place == place }) {
+		} else if !slices.ContainsFunc(mine, func(contest election.Contest) bool { return contest.Place == place }) {
+			continue
+		} else if client.Outlived(c.Genesis(), job) { // only the ledger could say that its details have gone
+			outlived = append(outlived, job)
+		} else {
 			own = append(own, job)
 		}
 	}
@@ -148,6 +152,7 @@ func (c *Client) gather(ctx context.Context, known *proofs, e *election.Election
 			strangers = append(strangers, job)
 		}
 	}
+	e.PlaceOutlived(outlived)
 	return strangers, nil
 }
 

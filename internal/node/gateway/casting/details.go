@@ -131,9 +131,8 @@ func (p *Path) Details(hash []byte) []byte {
 	if len(hash) != sha256.Size {
 		return nil
 	}
-	polls := p.polls.details.pollsWith(detailsHash(hash))
-	maps.DeleteFunc(polls, func(id, _ uint64) bool { return p.polls.isOutlived(id) })
-	if blob, isKept := p.polls.details.blobs.Peek(detailsHash(hash)); isKept && len(polls) > 0 {
+	blob, polls := p.polls.servedDetails(detailsHash(hash))
+	if blob != nil {
 		return blob
 	}
 	for id := range polls { // they made room for others, and are in use again
@@ -145,19 +144,35 @@ func (p *Path) Details(hash []byte) []byte {
 	return nil
 }
 
+// servedDetails returns nil unless memory can answer for them. It also returns the rolls, by poll, of those that have them.
+func (ps *polls) servedDetails(hash detailsHash) (blob []byte, polls map[uint64]uint64) {
+	polls = ps.details.pollsWith(hash)
+	for id := range polls {
+		if !ps.isOutlived(id) {
+			blob, _ = ps.details.blobs.Peek(hash)
+			break
+		}
+	}
+	return blob, polls
+}
+
 // isOutlived reports whether a poll's retention has ended. Its details then go from every gateway alike, whatever each has in memory.
 func (ps *polls) isOutlived(id uint64) bool {
-	final := cmp.Or(ps.env.follower.Known(id).GetFinal(), ps.closedCopy(id).GetJob().GetFinal())
+	return ps.isPastRetention(cmp.Or(ps.env.follower.Known(id).GetFinal(), ps.closedCopy(id).GetJob().GetFinal()))
+}
+
+func (ps *polls) isPastRetention(final *api.Final) bool {
 	return final != nil && final.TimeMs+ps.env.Genesis.RetentionMs <= ps.env.keepers().Ledger.Now().UnixMilli()
 }
 
-// RollsWithDetails returns those whose voters may need the details that have some hash, unless those are in memory.
+// RollsWithDetails returns those whose voters may need the details that have some hash, unless those are served from memory.
 func (p *Path) RollsWithDetails(hash []byte) (rolls []uint64, isKept bool) {
 	if len(hash) != sha256.Size {
 		return nil, false
 	}
-	if _, isKept = p.polls.details.blobs.Peek(detailsHash(hash)); isKept {
+	blob, polls := p.polls.servedDetails(detailsHash(hash))
+	if blob != nil {
 		return nil, true
 	}
-	return slices.Compact(slices.Sorted(maps.Values(p.polls.details.pollsWith(detailsHash(hash))))), false
+	return slices.Compact(slices.Sorted(maps.Values(polls))), false
 }

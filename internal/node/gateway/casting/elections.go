@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -104,7 +105,7 @@ func (ps *polls) keepClosedContests(roll uint64) {
 				if record == nil {
 					return nil
 				}
-				if ps.details.want(record) { // it ended before the rest of its election was launched
+				if ps.details.want(record) && !ps.isPastRetention(record.Final) { // it ended before the rest of its election was launched
 					go ps.keepDetails(record)
 				}
 				return ps.copyAs(ps.env.ctx, v, record)
@@ -127,7 +128,7 @@ func (ps *polls) recallElections(ctx context.Context, k *keepers) {
 			return nil
 		}
 		details, err := ps.detailsOf(ctx, record)
-		key := string(details.GetElection().GetNonce())
+		key := fmt.Sprint(record.RollID(), details.GetElection().GetNonce())
 		if details.GetElection() == nil || recalled[key] {
 			return err
 		}
@@ -190,8 +191,13 @@ func (ps *polls) recallContest(ctx context.Context, id uint64, beside *api.Job, 
 	if err != nil || record.RollID() != beside.RollID() || !hasDetails(record) || record.Spec().ClosesMs < beside.Requested.TimeMs {
 		return false, err
 	}
+	// Nothing now shows whose contest it was. So it is listed, the search goes on, and members choose by the order of the launch.
+	if ps.isPastRetention(record.Final) {
+		ps.noteContest(record, election)
+		return false, nil
+	}
 	details, err := ps.detailsOf(ctx, record)
-	if errors.Is(err, errNoDetails) && record.Final.GetTimeMs()+ps.env.Genesis.RetentionMs > ps.env.keepers().Ledger.Now().UnixMilli() {
+	if errors.Is(err, errNoDetails) {
 		return false, err
 	}
 	if isPart = bytes.Equal(details.GetElection().GetNonce(), election.Nonce); isPart {
