@@ -10,4 +10,6 @@
 
 A gateway that restarts lists every outlived poll that is like a missing contest, since it cannot tell which it was.
 
+**Cost.** The page's part is 560 bytes, and its first load had 100 to spare. So the build now leaves out of that page the methods that only programs call.
+
 **Tests.** `outlived_test.go` in `votecmd`, and `TestThePagesBallotIsWholeThoughACancelledContestIsOutlived`.

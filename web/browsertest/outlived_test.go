@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
 func TestTheModuleFindsAnElectionBesideOutlivedPolls(t *testing.T) {
@@ -24,4 +25,19 @@ func TestTheModuleFindsAnElectionBesideOutlivedPolls(t *testing.T) {
 			await new Promise((resolve) => setTimeout(resolve, 200));
 		}
 		assert.deepEqual((await organiser.election(polls[0])).polls, polls);`)
+}
+
+func TestThePagesBallotIsWholeThoughACancelledContestIsOutlived(t *testing.T) {
+	inBrowser(t)
+	b, n := startBrowser(t), startNetworkOf(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3), Retention: time.Second})
+	u := n.unite(t, 2, 0).launch()
+	must(t, organising.New(n.client).Cancel(t.Context(), n.Treasury, u.polls[board].Job.Id))
+	time.Sleep(n.Genesis.Retention())
+	page := b.incognito(t, "").open(t, phone, u.gateway+u.pathOf(0, 0))
+	page.await("main", "Seat for Region 0")
+	page.mark(1, president, firstSeat)
+	page.encrypt()
+	page.cast()
+	page.await("main[data-screen=counted] #c0-fate", "Your vote was counted")
+	u.wantCounted(page, 0, president, firstSeat)
 }

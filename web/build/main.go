@@ -25,6 +25,9 @@ var bundles = []esbuild.EntryPoint{
 	{OutputPath: "console", InputPath: "pages/console/console.css"},
 }
 
+// forPrograms labels the body of a method that the voting page never calls. esbuild keeps all of a class's, and that page's first load has a limit.
+const forPrograms = "FOR_PROGRAMS"
+
 // oldestBrowsers have modules in workers, and Object.hasOwn. esbuild lowers the syntax to theirs, but
 // adds no functions: those are in polyfill.js.
 var oldestBrowsers = []esbuild.Engine{
@@ -72,11 +75,14 @@ func bundle(web string) (map[string][]byte, error) {
 
 func bundleOne(folder string, entry esbuild.EntryPoint, files map[string][]byte) error {
 	var plugins []esbuild.Plugin
+	var dropped []string
 	if entry.OutputPath == "vote" {
 		plugins = append(plugins, withoutSharedPagesWords)
+		dropped = []string{forPrograms}
 	}
 	result := esbuild.Build(esbuild.BuildOptions{
 		Plugins:             plugins,
+		DropLabels:          dropped,
 		AbsWorkingDir:       folder,
 		EntryPointsAdvanced: []esbuild.EntryPoint{entry},
 		Outdir:              "built",

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { withOutlived } from "../module/organising/outlived.js";
+import { withOutlived } from "../module/election/outlived.js";
 
 /** @type {{name: string, known: number[], outlived: [number, number, string?][], want: number[]}[]} Go is held to the same. */
 const cases = JSON.parse(readFileSync(new URL("../../internal/net/client/election/testdata/outlived.json", import.meta.url), "utf8"));

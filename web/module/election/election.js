@@ -1,5 +1,7 @@
 // One member's part of an election. Each contest's signed details list all the contests, so no gateway can add, swap or hide one unnoticed.
 
+/* eslint-disable no-unused-labels -- the voting page is built without what is FOR_PROGRAMS */
+
 import { toHex, utf8 } from "../bytes.js";
 import { sha256 } from "../crypto/chain.js";
 import { meetsLimits } from "../records.js";
@@ -70,15 +72,17 @@ export class Election {
    * @param {{code?: string, replaces?: (string | undefined)[]}} [change]
    */
   async makeBallots(answers, { code, replaces = [] } = {}) {
-    if (answers?.length !== this.contests.length) throw new Refusal("InvalidAnswer", `this member's ballot takes the answers of ${this.contests.length} contests`);
-    const missing = this.contests.find(({ poll }, i) => !poll && answers[i]);
-    if (missing) throw new Refusal("TooEarly", `no gateway shows the contest "${missing.title}", which may not have been launched yet`);
-    return Promise.all(this.contests.map(async ({ poll, title }, i) => {
-      try {
-        return poll && answers[i] && poll.failure !== "Cancelled" ? await poll.makeBallot(this.#pass, answers[i], { code, replaces: replaces[i] }) : null;
-      } catch (error) {
-        throw error instanceof Refusal ? Object.assign(error, { message: `${error.message}, in "${title}"` }) : error;
-      }
-    }));
+    FOR_PROGRAMS: {
+      if (answers?.length !== this.contests.length) throw new Refusal("InvalidAnswer", `this member's ballot takes the answers of ${this.contests.length} contests`);
+      const missing = this.contests.find(({ poll }, i) => !poll && answers[i]);
+      if (missing) throw new Refusal("TooEarly", `no gateway shows the contest "${missing.title}", which may not have been launched yet`);
+      return Promise.all(this.contests.map(async ({ poll, title }, i) => {
+        try {
+          return poll && answers[i] && poll.failure !== "Cancelled" ? await poll.makeBallot(this.#pass, answers[i], { code, replaces: replaces[i] }) : null;
+        } catch (error) {
+          throw error instanceof Refusal ? Object.assign(error, { message: `${error.message}, in "${title}"` }) : error;
+        }
+      }));
+    }
   }
 }

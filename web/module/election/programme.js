@@ -1,14 +1,18 @@
 // Sorts a standing roll's polls for one member: into those that stand alone, their elections, and others' contests.
 // A list gives only numbers and titles. A poll's record and details prove which it is (journal/one-ballot-of-contests.md).
 
+/* eslint-disable no-unused-labels -- the voting page is built without what is FOR_PROGRAMS */
+
 import { readPass } from "../crypto/pass.js";
 import { itemOf } from "../net/agenda.js";
 import { pause, within } from "../net/gateways.js";
 import { Refusal } from "../refusal.js";
 import { digestOf, Election, isContest } from "./election.js";
+import { withOutlived } from "./outlived.js";
 import { listedAs, pollsTitled } from "./search.js";
 
 /** @import { AgendaItem, Entry, Poll, Retrying } from "../quorumglass.js" */
+/** @import { Message } from "./election.js" */
 /** @import { Call } from "./search.js" */
 
 /**
@@ -16,15 +20,17 @@ import { listedAs, pollsTitled } from "./search.js";
  * @property {(id: number, options?: Retrying) => Promise<Poll>} poll
  * @property {(id: number) => {spec: any, requester: string}} requestOf for a poll that has been fetched
  * @property {(id: number, options?: Retrying) => Promise<any>} detailsOf
+ * @property {(id: number) => boolean} isOutlived says, by this device's clock, that a fetched poll's retention has ended
  * @property {<T>(ask: (call: Call) => Promise<T>, options?: Retrying) => Promise<T>} read
  *
- * @typedef {{election: Election, beside: number, searches?: number, soughtMs?: number, firstSearch?: Promise<unknown>}} Held has the number of one of its polls.
+ * @typedef {{election: Election, message: Message, beside: number, place: number, searches?: number, soughtMs?: number, firstSearch?: Promise<unknown>}} Held has the number and the place of one of its polls.
  *
  * @typedef {object} Known
  * @property {Poll} poll
  * @property {number} fetchedMs
  * @property {Election} [election]
  * @property {boolean} [lacksDetails] It stands alone until they come, so that its voters can still get their tickets.
+ * @property {boolean} [isOutlived] Its details have gone for good, so only its request can say whose contest it is.
  */
 
 const atOnce = 16;
@@ -33,6 +39,8 @@ const [detailsWaitMs, msPerByte] = [6000, 0.05];
 /** And this long for a contest that it lacks, which is sought again after that, and then ever less often. */
 const [searchWaitMs, searchEveryMs] = [8000, 30_000];
 const freshMs = 3000;
+/** Stands for the details of an outlived poll. */
+const gone = {};
 
 /** @param {Pick<AgendaItem, "stage">} item */
 const hasEnded = ({ stage }) => stage === "Complete" || stage === "Failed";
@@ -123,29 +131,36 @@ export class Programme {
    * @param {Retrying & {poll?: number}} [options]
    */
   async election({ poll, ...options } = {}) {
-    const held = await (poll === undefined ? this.#source.read((call) => this.#openAt(call, options), options) : this.#withPoll(poll, options));
-    // A poll that is refused does not exist, or is another year's, whose details are gone.
-    await this.#search(held, (id) => this.#prove(id, options).catch(() => options.signal?.throwIfAborted()), options);
-    return held.election;
+    FOR_PROGRAMS: {
+      const held = await (poll === undefined ? this.#source.read((call) => this.#openAt(call, options), options) : this.#withPoll(poll, options));
+      // A poll that is refused does not exist, or is another year's, whose details are gone.
+      await this.#search(held, (id) => this.#prove(id, options).catch(() => options.signal?.throwIfAborted()), options);
+      return held.election;
+    }
   }
 
   /** @type {(id: number, options: Retrying) => Promise<Held>} */
   async #withPoll(id, options) {
-    await this.#prove(id, options);
-    const { election } = this.#known.get(id) ?? {};
-    if (!election) throw new Refusal("NotFound", `poll ${id} is not part of an election of roll ${this.#voter.poll}`);
-    return { election, beside: id };
+    FOR_PROGRAMS: {
+      await this.#prove(id, options);
+      const { election, isOutlived } = this.#known.get(id) ?? {};
+      if (isOutlived && !election) throw new Refusal("Gone", `poll ${id} ended so long ago that nothing shows its election, so name another of its polls`);
+      if (!election) throw new Refusal("NotFound", `poll ${id} is not part of an election of roll ${this.#voter.poll}`);
+      return /** @type {Held} */ (this.#elections.get(election.id));
+    }
   }
 
   /** @type {(call: Call, options: Retrying) => Promise<Held>} */
   async #openAt(call, options) {
-    const items = await this.#listAt(call);
-    const isOpen = (/** @type {AgendaItem} */ { stage }) => stage !== "Decrypting" && !hasEnded({ stage });
-    await this.#fetchEach(items.filter(isOpen), items, (id) => this.#prove(id, options));
-    const open = [...this.#elections.values()].filter(({ election, beside }) => election.contests.length > 0 && isOpen(entryOf(election, items) ?? /** @type {Known} */ (this.#known.get(beside)).poll));
-    if (open.length === 1) return open[0];
-    const choices = open.map(({ election, beside }) => `${beside} for "${election.title}"`).join(", or ");
-    throw new Refusal("NotFound", open.length === 0 ? `roll ${this.#voter.poll} has no open election for this member` : `several elections are open, so name a poll: ${choices}`);
+    FOR_PROGRAMS: {
+      const items = await this.#listAt(call);
+      const isOpen = (/** @type {AgendaItem} */ { stage }) => stage !== "Decrypting" && !hasEnded({ stage });
+      await this.#fetchEach(items.filter(isOpen), items, (id) => this.#prove(id, options));
+      const open = [...this.#elections.values()].filter(({ election, beside }) => election.contests.length > 0 && isOpen(entryOf(election, items) ?? /** @type {Known} */ (this.#known.get(beside)).poll));
+      if (open.length === 1) return open[0];
+      const choices = open.map(({ election, beside }) => `${beside} for "${election.title}"`).join(", or ");
+      throw new Refusal("NotFound", open.length === 0 ? `roll ${this.#voter.poll} has no open election for this member` : `several elections are open, so name a poll: ${choices}`);
+    }
   }
 
   /**
@@ -194,9 +209,9 @@ export class Programme {
     const learn = async () => {
       const poll = given?.id === id ? given : await once((options) => this.#source.poll(id, options));
       const waitMs = detailsWaitMs + msPerByte * (this.#source.requestOf(id).spec.detailsSize ?? 0);
-      const fetchDetails = (/** @type {AbortSignal} */ signal) => once((options) => this.#source.detailsOf(id, options), signal);
+      const fetchDetails = (/** @type {AbortSignal} */ signal) => once((options) => this.#detailsOf(poll, options), signal);
       const isWanted = poll.hasDetails && (wantsOthersDetails || poll.admits(this.#voter));
-      this.#take(poll, isWanted ? await within(waitMs, undefined, fetchDetails).catch(unlessGone) : {});
+      this.#take(poll, isWanted ? await within(waitMs, undefined, fetchDetails).catch(() => undefined) : {});
     };
     const fetching = this.#fetching.get(id) ?? learn().catch(() => void this.#failed.add(id)).finally(() => this.#fetching.delete(id));
     this.#fetching.set(id, fetching);
@@ -205,22 +220,53 @@ export class Programme {
 
   /** @type {(id: number, options: Retrying) => Promise<void>} */
   async #prove(id, options) {
-    if (this.#known.has(id) && !this.#known.get(id)?.lacksDetails) return;
-    const poll = await this.#source.poll(id, options);
-    this.#take(poll, poll.hasDetails && poll.roll === this.#voter.poll ? await this.#source.detailsOf(id, options) : {});
+    FOR_PROGRAMS: {
+      if (this.#known.has(id) && !this.#known.get(id)?.lacksDetails) return;
+      const poll = await this.#source.poll(id, options);
+      this.#take(poll, poll.hasDetails && poll.roll === this.#voter.poll ? await this.#detailsOf(poll, options) : {});
+    }
   }
 
-  /** @type {(poll: Poll, details?: {election?: import("./election.js").Message, contest?: number}) => void} */
+  /**
+   * After the retention a poll has none, for good. Only the ledger could say so, and a member must not wait for that.
+   * @type {(poll: Poll, options: Retrying) => Promise<any>}
+   */
+  async #detailsOf(poll, options) {
+    if (this.#source.isOutlived(poll.id)) return gone;
+    return this.#source.detailsOf(poll.id, options).catch((error) => (error.reason === "Gone" && hasEnded(poll) ? gone : Promise.reject(error)));
+  }
+
+  /** @type {(poll: Poll, details?: {election?: Message, contest?: number}) => void} */
   #take(poll, details) {
     const { spec } = this.#source.requestOf(poll.id);
     const { election: message, contest: place = 0 } = details ?? {};
     /** @type {Known} */
-    const known = { poll, fetchedMs: performance.now(), lacksDetails: !details };
+    const known = { poll, fetchedMs: performance.now(), lacksDetails: !details, isOutlived: details === gone };
     this.#known.set(poll.id, known);
     if (!message || poll.roll !== this.#voter.poll || !isContest(spec, message, place)) return;
-    const held = this.#elections.get(digestOf(message)) ?? { election: new Election(message, spec, this.#pass, this.#voter.group), beside: poll.id };
+    const held = this.#elections.get(digestOf(message)) ?? { election: new Election(message, spec, this.#pass, this.#voter.group), message, beside: poll.id, place };
     this.#elections.set(held.election.id, held);
+    const contest = held.election.contests.find((own) => own.place === place);
+    const inferred = this.#known.get(contest?.poll?.id ?? 0);
+    if (contest && inferred?.isOutlived) contest.poll = inferred.election = undefined; // details outrank the order of the launch
     if (!poll.admits(this.#voter) || held.election.take(place, poll)) known.election = held.election;
+  }
+
+  /**
+   * Gives the member's contests that have no poll an outlived one, unless a listed poll that has yet to be sorted may be theirs.
+   * @type {(held: Held, items: AgendaItem[]) => void}
+   */
+  #placeOutlived({ election, message, beside, place }, items) {
+    const outlived = [...this.#known.values()].filter(({ poll, isOutlived }) => isOutlived && poll.roll === this.#voter.poll).map(({ poll }) => ({
+      id: poll.id, requested: this.#source.requestOf(poll.id), keyed: poll.hasOpened, final: { failure: poll.failure },
+    })).sort((a, b) => a.id - b.id);
+    const records = message.contests.map((_, at) => election.contests.find((own) => own.place === at)?.poll ?? (at === place ? { id: beside } : undefined));
+    const placed = withOutlived(message, /** @type {any[]} */ (records), /** @type {any[]} */ (outlived));
+    const isUnsorted = (/** @type {AgendaItem} */ item) => !hasEnded(item) && (this.#known.get(item.id)?.lacksDetails ?? true);
+    for (const contest of election.contests) {
+      const known = this.#known.get(Number(placed[contest.place]?.id));
+      if (!contest.poll && known && !items.some((item) => item.title === contest.title && isUnsorted(item))) [contest.poll, known.election] = [known.poll, election];
+    }
   }
 
   /** @type {(held: Held, items: AgendaItem[]) => Promise<unknown>} */
@@ -228,6 +274,7 @@ export class Programme {
     const { election, searches = 0, soughtMs = -Infinity } = held;
     const learn = async (/** @type {number} */ id) => this.#known.has(id) || this.#tryToLearn(id);
     await Promise.all(election.sought.flatMap(({ title }) => listedAs(items, title, election.nonce)).map(learn));
+    this.#placeOutlived(held, items);
     if (election.sought.length > 0 && searches === (held.searches ?? 0) && performance.now() >= soughtMs + searchEveryMs * 2 ** (searches - 1)) {
       [held.searches, held.soughtMs] = [searches + 1, performance.now()];
       const search = within(searchEveryMs, undefined, (/** @type {AbortSignal} */ signal) => once((options) => this.#search(held, learn, options), signal)).catch(() => {});
@@ -240,7 +287,8 @@ export class Programme {
    * Looks for the contests that have no poll, until a second gateway lacks them too.
    * @type {(held: Held, learn: (id: number) => Promise<unknown>, options: Retrying) => Promise<void>}
    */
-  async #search({ election, beside }, learn, options) {
+  async #search(held, learn, options) {
+    const { election, beside } = held;
     const near = { id: beside, roll: this.#voter.poll, requester: this.#source.requestOf(beside).requester };
     const seek = (/** @type {(title: string) => number[] | Promise<number[]>} */ candidates) => Promise.all(election.sought.map(async (contest) => {
       for (const id of await candidates(contest.title)) if (election.sought.includes(contest)) await learn(id);
@@ -248,15 +296,14 @@ export class Programme {
     const ask = async (/** @type {Call} */ call) => {
       const items = await this.#listAt(call);
       await seek((title) => listedAs(items, title, election.nonce));
+      this.#placeOutlived(held, items);
       await seek((title) => pollsTitled(call, title, near));
+      this.#placeOutlived(held, items);
       if (election.sought.length > 0) throw new Refusal("NotFound", "it lacks a contest");
     };
     if (election.sought.length > 0) await this.#source.read(ask, options).catch((error) => error.reason === "NotFound" || Promise.reject(error));
   }
 }
-
-/** After the retention a poll has no details, for good. @param {Refusal} error */
-const unlessGone = (error) => (error.reason === "Gone" ? {} : undefined);
 
 /** @type {(election: Election, items: AgendaItem[]) => Entry | undefined} */
 function entryOf({ title, contests }, items) {

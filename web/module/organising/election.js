@@ -7,7 +7,7 @@ import { closesMsOf, meetsLimits, nameOf } from "../records.js";
 import { checked, Refusal } from "../refusal.js";
 import { checkEarlyClose, closeNow, extend, noticeMs } from "./closing.js";
 import { inContest } from "./contests.js";
-import { neverOpened, withOutlived } from "./outlived.js";
+import { neverOpened, withOutlived } from "../election/outlived.js";
 import { checkPaper, endedOf, withPaper } from "./paper.js";
 import { listingFrom, statusOf, watch } from "./progress.js";
 

@@ -1,9 +1,9 @@
 // Places the polls of an election whose details have gone, as those of one that was cancelled do while the rest are still open.
 
-import { isContest } from "../election/election.js";
+import { isContest } from "./election.js";
 
-/** @import { Message } from "../election/election.js" */
-/** @import { Proved } from "./election.js" */
+/** @import { Message } from "./election.js" */
+/** @import { Proved } from "../organising/election.js" */
 
 /** Whether nobody can have voted in it, so that another may take its place. @param {Proved} record */
 export const neverOpened = ({ keyed, final }) => !keyed && Boolean(final?.failure) && final?.failure !== "Cancelled";
