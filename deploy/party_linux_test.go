@@ -32,7 +32,7 @@ func (p *party) guide(verb, invitation string, more ...string) *exec.Cmd {
 	line := find(`(?m)^sudo (quorumglass party `+verb+` (?:.*\\\n)*.*)`, read("../docs/parties.md"))
 	line = regexp.MustCompile(`--name "[^"]+" --replica \S+ --url \S+`).ReplaceAllLiteralString(line, fmt.Sprintf(
 		"--name %s --replica %s:7400 --url %s --bind %[2]s --admin %[2]s:9400 --tls-cert fullchain.pem --tls-key privkey.pem --tls-ca fullchain.pem", p.name, p.host, p.url()))
-	line = strings.NewReplacer("/srv/quorumglass", p.root, "/media/stick", p.root, "INVITATION", invitation, "--parties 5", "--parties 4 --profile toy").Replace(line)
+	line = strings.NewReplacer("/srv/quorumglass", p.root, "/media/stick", p.root, "INVITATION", invitation, "--parties 5", "--profile toy").Replace(line)
 	cmd := exec.CommandContext(p.t.Context(), "sh", "-ec", "exec "+line+" "+strings.Join(more, " "))
 	cmd.Dir, cmd.Env = p.dir, []string{"PATH=" + filepath.Dir(p.binary) + ":" + os.Getenv("PATH")}
 	cmd.Stdin, cmd.SysProcAttr = strings.NewReader("yes\n"), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -131,65 +131,85 @@ func (p *party) organise(args ...string) string {
 }
 
 // openPoll names no committee, and has the first of its two voters vote.
-func (p *party) openPoll(reference string) (lastPass string) {
-	p.organise("poll", "create", "--title", "Lunch?", "--option", "Soup", "--option", "Salad", "--voters", "2", "--spare", "0", "--min-ballots", "1",
-		"--closes", "1h", "--reference", reference, "--credentials", reference+".csv")
+func (p *party) openPoll(reference string, flags ...string) (lastPass string) {
+	p.organise(append([]string{"poll", "create", "--title", "Lunch?", "--option", "Soup", "--option", "Salad", "--voters", "2", "--spare", "0", "--min-ballots", "1",
+		"--closes", "1h", "--reference", reference, "--credentials", reference + ".csv"}, flags...)...)
 	rows := strings.Split(strings.TrimSpace(read(filepath.Join(p.dir, reference+".csv"))), "\n")
 	p.organise("vote", rows[len(rows)-2], "Soup")
 	return rows[len(rows)-1]
 }
 
-// TestPartiesGuide founds a network of four, loses one party with a poll open, and replaces it.
-func TestPartiesGuide(t *testing.T) {
+// serve starts the party's nodes without Compose.
+func (p *party) serve() { p.launch(exec.Command(p.binary, "party", "run", p.root)) }
+
+const invitation = `\S+:7400/\w+`
+
+// foundParties has so many of the named parties found a network, and start their nodes. It also returns what the host said.
+func foundParties(t *testing.T, founders int, start func(*party), names ...string) (parties []*party, said string) {
 	if testing.Short() {
 		t.Skip("this follows the guide on real processes")
 	}
-	t.Parallel()
 	s := &site{t: t, binary: devnettest.Binary(t), dir: t.TempDir(), subnet: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))}
-	var parties []*party
-	for i, name := range []string{"North", "South", "West", "Centre", "East"} {
+	for i, name := range names {
 		s.gateways = append(s.gateways, &machine{site: s, host: fmt.Sprint(s.subnet, i+1), root: t.TempDir()})
 		parties = append(parties, &party{machine: s.gateways[i], name: name})
 	}
 	s.certify()
-	founders, host, lost, newcomer := parties[:4], parties[0], parties[2], parties[4]
-	const invitation = `\S+:7400/\w+`
-
-	await, finish := host.begin(host.guide("found", ""))
+	host := parties[0]
+	await, finish := host.begin(host.guide("found", "", fmt.Sprint("--parties ", founders)))
 	invited, finishes := await(invitation), []func() string{}
-	for _, p := range founders[1:] {
+	for _, p := range parties[1:founders] {
 		_, finish := p.begin(p.guide("join", invited))
 		finishes = append(finishes, finish)
 		await(p.name) // so that seats are in this order
 	}
-	id := find(`(?s)committee is 2 of 3. It takes 2 of the parties.*Founded network (\w+)`, finish())
+	said = finish()
+	id := find(`Founded network (\w+)`, said)
 	for _, finish := range finishes {
 		find(`(Founded network `+id+`)`, finish())
 	}
-	for _, p := range founders {
-		p.up()
+	for _, p := range parties[:founders] {
+		start(p)
 	}
-	for _, p := range founders {
+	for _, p := range parties[:founders] {
 		p.check()
 	}
+	s.run("genesis", "fetch", id, "--gateway", host.url())
+	return parties, said
+}
+
+// replace gives this party a seat. It returns what the last of those who stay said.
+func (p *party) replace(seat int, staying []*party, flags ...string) (said string) {
+	await, finish := p.begin(p.guide("replace", "", append(flags, fmt.Sprint("--seat ", seat))...))
+	invited, finishes := await(invitation), []func() string{}
+	for _, stayer := range staying {
+		_, finish := stayer.begin(stayer.guide("admit", invited, "--wait 10m"))
+		finishes = append(finishes, finish)
+	}
+	era := find(`Era (\w+)`, finish())
+	p.serve()
+	for _, finish := range finishes {
+		said = finish()
+		find(`(?s)(Era `+era+`.*Every party is level)`, said)
+	}
+	return said
+}
+
+// TestPartiesGuide founds a network of four, loses one party with a poll open, and replaces it.
+func TestPartiesGuide(t *testing.T) {
+	t.Parallel()
+	parties, said := foundParties(t, 4, (*party).up, "North", "South", "West", "Centre", "East")
+	find(`(?s)(committee is 2 of 3. It takes 2 of the parties.*Founded network)`, said)
+	host, lost, newcomer := parties[0], parties[2], parties[4]
 	host.checkPackaging()
 	find(`(kept by “North”, “South”, “West”, “Centre”. Any 2 of them)`, host.organise("poll", "create", "--title", "x", "--option", "a", "--option", "b", "--voters", "9", "--quote"))
 	before := host.openPoll("before")
 
 	lost.down(syscall.SIGKILL)
-	s.run("genesis", "fetch", id, "--gateway", host.url())
-	await, finish = newcomer.begin(newcomer.guide("replace", ""))
-	invited, finishes = await(invitation), nil
-	for _, p := range []*party{host, founders[1], founders[3]} {
-		_, finish := p.begin(p.guide("admit", invited, "--wait 10m"))
-		finishes = append(finishes, finish)
-	}
-	era := find(`Era (\w+)`, finish())
-	newcomer.launch(exec.Command(s.binary, "party", "run", newcomer.root))
-	for _, finish := range finishes {
-		find(`(?s)(Era `+era+`.*Every party is level)`, finish())
-	}
+	newcomer.replace(3, []*party{host, parties[1], parties[3]})
 	find(`(3  "East")`, newcomer.check())
+	newcomer.organise("settings", "propose", "change.json", "--capacity", "5000")
+	newcomer.run("settings", "sign", "change.json", "--key", newcomer.path("keeper.key"), "--genesis", newcomer.path("genesis.json"))
 
 	for poll, pass := range []string{before, newcomer.openPoll("after")} {
 		newcomer.organise("vote", pass, "Salad")

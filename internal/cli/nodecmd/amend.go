@@ -138,7 +138,7 @@ func signProposalCommand() *cobra.Command {
 		g = eras.Present().Network
 		at := slices.IndexFunc(g.Replicas, func(r genesis.Replica) bool { return bytes.Equal(r.Keeper, keyfile.Public(key)) })
 		if at < 0 {
-			return command.Usagef("%s is not the key of any of this network's keepers", s.KeyPath)
+			return command.Usagef(`%s is not the key of any of this network's keepers; if it came with a handover, first run "quorumglass genesis fetch"`, s.KeyPath)
 		}
 		p, err := amending.ReadProposal(args[0], g)
 		if err != nil {

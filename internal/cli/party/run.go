@@ -17,7 +17,9 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/cli/doctor"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/home"
+	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
@@ -87,6 +89,9 @@ func (f folder) check(ctx context.Context, w io.Writer, g *genesis.Genesis, pati
 				findings = append(findings, doctor.Finding{Check: "names", Detail: "not known to be in force", Advice: "a founder's gateway submits them once the ledger is open; see its log"})
 			}
 		}
+		if n.eras != nil {
+			findings = append(findings, f.updateGenesis(g, n.eras))
+		}
 		isWell := !slices.ContainsFunc(findings, isIll)
 		if !isWell && time.Now().Before(deadline) && sleep.For(ctx, time.Second) == nil {
 			continue
@@ -100,6 +105,17 @@ func (f folder) check(ctx context.Context, w io.Writer, g *genesis.Genesis, pati
 		}
 		return nil
 	}
+}
+
+// updateGenesis gives the folder's file the eras that have begun since it was written. A newcomer's
+// lacks the very one that seats it, and a keeper signs by that file alone.
+func (f folder) updateGenesis(g *genesis.Genesis, eras *era.Chain) doctor.Finding {
+	if published := eras.Published(); len(published.Eras) > len(g.Eras) {
+		if err := durable.WriteFile(f.path(genesisFile), published.Marshal(), 0o644); err != nil {
+			return doctor.Finding{Check: genesisFile, Detail: "it lacks an era: " + err.Error(), Advice: "run this as a user who can write the folder"}
+		}
+	}
+	return doctor.Finding{Check: genesisFile, OK: true, Detail: "it has the present era"}
 }
 
 // examine gives what all three nodes find of the network only once.
