@@ -29,12 +29,14 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A member that starts beside a silent replica gives no share for 5 s](member-starts-beside-a-silent-replica.md)
 - [Full disks and dead boxes hide results and receipts](full-disks-and-dead-boxes-hide-results.md)
 - [Five outputs that leave out or spoil what an organiser needs](outputs-that-lose-or-spoil.md)
+- [Two parties that were replaced in turn left a poll that could not be counted](replaced-parties-fail-an-open-poll.md)
 - [What liars can still do, and other leads that now have tests](what-liars-can-still-do.md)
 - [Settings that an open wide poll forbids are reported as unsettled](refused-settings-called-unsettled.md)
 - [A gateway that is partly cut off or slow has a sound one named](faulty-gateway-has-a-sound-one-named.md)
 - [Each short motion waits for a gateway that is long dead](motion-waits-for-a-long-dead-gateway.md)
 - [One stranger's calls for missing blobs make every download wait](missing-blobs-fill-the-download-lane.md)
 - [A replica waited 3 s at its gate for a peer that had just failed](gate-waits-for-a-failed-peer.md)
+- [With two of seven parties lost, neither can be replaced](two-lost-parties-cannot-be-replaced.md)
 - [A summary of members by address is taken for a second roll](summary-sheet-taken-for-a-roll.md)
 - [The tally takes three or four round trips more than in version 2](tally-waits-for-the-boxes.md)
 - [Two limits on a receipt are missed by up to a fifth of a second](receipts-past-their-limits.md)
@@ -175,6 +177,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [doctor passed a ledger that knew that it had lost writes](doctor-passes-lost-writes.md)
 - [Replacing a party went by its old gateway, address and stake](replacement-goes-by-old-facts.md)
 - [An interrupted admit paid the newcomer twice, or could not be run again](admit-pays-twice.md)
+- [A party's newcomer could not sign a change of settings](newcomer-cannot-sign-settings.md)
 - [Slow disks were booked as an outage, and a slow replica refused its callers](slow-disks-booked-as-outage.md)
 - [One slow disk voided election after election](one-slow-disk-voids-elections.md)
 - [After a wait for room, a sync could confirm a lost write](sync-after-no-room.md)
@@ -772,6 +775,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 
 - [Review of the gateways' and the voters' clients' fixes in version 4.1](review-of-gateways-and-voters-clients.md)
 - [A review of pauses, dates and the drain](review-of-the-seal-under-overload.md)
+- [A review of the keyring's locks, parents fetched together, and replacing a party](review-of-the-keyring-and-replacements.md)
 - [Second review: "in line", the naming of voters, and knocks](review-2-casting.md)
 - [Second review: the clients, the audits, the console and the pages](review-2-clients.md)
 - [A review of version 4.1's fixes to the console and the voting page](review-of-the-console-and-the-voting-page.md)

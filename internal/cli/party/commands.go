@@ -295,6 +295,7 @@ func (f folder) approve(ctx context.Context, in io.Reader, w io.Writer, g *genes
 	r, err := n.draft(ctx, exchange, f, claim{Network: n.id(), Seat: at + 1})
 	if err == nil {
 		r.write(w, n)
+		r.writeOpenPolls(ctx, w, n)
 		err = confirm(ctx, in, w)
 	}
 	if err == nil {
