@@ -183,6 +183,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [After a wait for room, a sync could confirm a lost write](sync-after-no-room.md)
 - [A leaver's metrics gave no answer](leavers-metrics.md)
 - [A replaced replica was ready while its box was empty](ready-with-an-empty-box.md)
+- [A moved or restored replica was ready while its box was an old copy](ready-with-an-old-box.md)
 - [A box that began from another keeper's folder was level without its ballots](seeded-box-is-level-too-soon.md)
 - [A reset from a copy made before the upgrade never opened](reset-from-an-earlier-edition.md)
 - [The first polls after an outage were refused](first-poll-after-an-outage.md)

@@ -14,6 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/erawatch"
 	"github.com/quorumglass/quorumglass/internal/node/box"
 	"github.com/quorumglass/quorumglass/internal/node/ledger"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/restored"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -57,6 +58,9 @@ func newInnerBox(replica ledger.Config, inner box.Config) (_ *box.Box, err error
 	}
 	inner.Genesis, inner.Proxy, inner.Network, inner.Log, inner.Metrics = replica.Genesis, replica.Proxy, replica.Network, replica.Log, replica.Metrics
 	inner.Eras = replicaEras{erawatch.File(filepath.Join(replica.KeysDir, erasFile))}
+	// Nothing in a box's folder says that it is old, but the replica's tell of a move or a restore.
+	folders := restored.Folders{Keys: replica.KeysDir, Data: replica.DataDir}
+	inner.MayBeOld = !folders.HasData() || folders.Marked() || folders.HasCopiedKeys()
 	// The replica's settings go by the seats of its own era.
 	known, err := erawatch.Open(erawatch.Config{Genesis: replica.Genesis, Storage: inner.Eras, Log: slog.New(slog.DiscardHandler)})
 	if err != nil {

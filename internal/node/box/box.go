@@ -41,7 +41,7 @@ type Box struct {
 	// started is closed once its first opening serves or has failed.
 	started  chan struct{}
 	endStart func()
-	// copying is set until a box that began on an empty folder has first caught up.
+	// copying is set until a box that began on an empty or old folder has first caught up.
 	copying atomic.Bool
 
 	mu      sync.Mutex
@@ -65,7 +65,7 @@ func New(cfg Config) (*Box, error) {
 		cfg: cfg, tunables: cmp.Or(cfg.Tunables, Defaults()), log: cmp.Or(cfg.Log, slog.Default()), eras: eras,
 		limits: newLimits(), metrics: newMetrics(), whyNot: errIdle, started: make(chan struct{}),
 	}
-	b.copying.Store(store.IsCopying(cfg.Disk, cfg.Dir))
+	b.copying.Store(cfg.MayBeOld || store.IsCopying(cfg.Disk, cfg.Dir))
 	b.endStart = sync.OnceFunc(func() { close(b.started) })
 	b.settings, b.handle = newSettings(eras.Present().Network, cfg.Identity), newHandler(b)
 	if cfg.Metrics != nil {

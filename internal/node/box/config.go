@@ -25,6 +25,8 @@ type Config struct {
 	Genesis  *genesis.Genesis
 	Identity ed25519.PrivateKey
 	Dir      string
+	// MayBeOld says that the folder may be an earlier copy, as on a machine that is new or restored. See [Box.Copied].
+	MayBeOld bool
 	// Ledgers, in the genesis file's order, take the place of the addresses in it.
 	Ledgers []string
 	// Proxy, if set, carries the connections that the box opens, and Network takes the place of TCP for them.

@@ -1,6 +1,6 @@
 package box
 
-// A box may start on an empty folder, or on a copy of another keeper's.
+// A box may start on an empty folder, an old copy of its own, or a copy of another keeper's.
 
 import (
 	"context"
@@ -25,14 +25,14 @@ func (t *term) isAnotherKeepers(next store.Stamp) bool {
 	})
 }
 
-// Copied returns nil unless the box began on an empty folder, and has yet to fetch the ballots that it should hold.
+// Copied returns nil unless the box began on an empty or old folder, and has yet to fetch the ballots that it should hold.
 // Unlike [Box.Ready], it does not wait after every start until the whole disk has been read.
 func (b *Box) Copied() error {
 	if !b.copying.Load() {
 		return nil
 	}
 	if err := b.Ready(); err != nil {
-		return fmt.Errorf("its ballot box is new, and has yet to copy its ballots: %w", err)
+		return fmt.Errorf("its ballot box has yet to copy its ballots: %w", err)
 	}
 	return nil
 }

@@ -2,10 +2,10 @@ package store
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
-// copyingFile is in a folder from before its first stamp until [Store.NoteCopied].
+// copyingFile is in a folder from before its first stamp, or from [Config.Copying], until [Store.NoteCopied].
 const copyingFile = "COPYING"
 
-// IsCopying reports whether a folder is new, or has never caught up with the other boxes.
+// IsCopying reports whether a folder is new, or has yet to catch up with the other boxes.
 func IsCopying(disk vfs.FS, dir string) bool {
 	has := func(name string) bool {
 		_, err := disk.Stat(disk.PathJoin(dir, name))

@@ -103,7 +103,7 @@ func (s *Store) claim() error {
 	if s.cfg.Rebuild || found == "" || lossMs != s.cfg.Stamp.LossMs {
 		s.indexDisk.discard()
 	}
-	if found == "" {
+	if found == "" || s.cfg.Copying {
 		s.write(func() error { return replaceFile(disk, s.path(copyingFile), nil) })
 	}
 	for _, name := range []string{stampFile, stampCopy} {

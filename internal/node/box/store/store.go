@@ -46,6 +46,8 @@ type Config struct {
 	Log          *slog.Logger
 	// Rebuild discards the index. Set it if that is another keeper's, and after [ErrBadIndex], since a disk that takes no writes keeps the bad one.
 	Rebuild bool
+	// Copying makes [IsCopying] true of the folder until [Store.NoteCopied], as it is of a new one.
+	Copying bool
 }
 
 // A Store is safe for concurrent use. After its first failure to write, it takes nothing more until it is opened again, but can still be read.

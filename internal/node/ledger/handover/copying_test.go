@@ -1,6 +1,8 @@
 package handover_test
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -71,6 +73,48 @@ func TestReplicasThatAreReplacedInTurnKeepEveryBallot(t *testing.T) {
 		}
 		ended.check()
 	})
+}
+
+// The new machine has a copy of the box from before the votes. It has no data, or all its folders are of that time.
+func TestAReplicaThatIsMovedWithAnOldBoxIsNotReadyWithoutItsBallots(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		t.Run(fmt.Sprint("restored: ", restored), func(t *testing.T) {
+			t.Parallel()
+			bubble.Run(t, threeOfFour(0), func(t *testing.T, n *bubble.Network) {
+				node, copies := n.Replicas[3], map[string]string{}
+				folders := []string{keeper.BoxDir(node.DataDir)}
+				if restored {
+					folders = append(folders, node.DataDir, node.KeysDir)
+				}
+				node.Stop()
+				for _, folder := range folders {
+					copies[folder] = folder + ".old"
+					must(0, os.CopyFS(copies[folder], os.DirFS(folder)))
+				}
+				node.Start()
+				node.AwaitReady()
+				ended := openPoll(t, n, 20*time.Second)
+				for range 10 {
+					ended.vote()
+				}
+				ended.poll.Result()
+
+				node.Wipe()
+				for folder, old := range copies {
+					must(0, errors.Join(os.RemoveAll(folder), os.Rename(old, folder)))
+				}
+				must(0, os.Chmod(filepath.Join(node.KeysDir, "identity.key"), 0o600))
+				node.Host.SetRate(100<<10, n.Replicas[0].Host, n.Replicas[1].Host, n.Replicas[2].Host)
+				node.Start()
+				time.Sleep(500 * time.Millisecond)
+				node.Restart()
+				node.AwaitReady()
+				if missing := node.Metric("quorumglass_box_ballots_missing"); missing > 0 || node.Metric("quorumglass_box_live_bytes") == 0 {
+					t.Errorf("it is ready with an empty box, or one that lacks %v ballots", missing)
+				}
+			})
+		})
+	}
 }
 
 func TestALeaverGivesItsMetrics(t *testing.T) {

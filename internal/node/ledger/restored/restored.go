@@ -34,7 +34,7 @@ const (
 // copiedDate is that of the mark which [Folders.Check] makes. A keeper's touch changes nothing but the date.
 var copiedDate = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
 
-// Folders are one replica's. The caller must have locked the keys folder.
+// Folders are one replica's. A caller that writes to them must have locked the keys folder.
 type Folders struct{ Keys, Data string }
 
 // Check notes each folder that is a copy, and marks the replica once both are. It must come before any write to them.
