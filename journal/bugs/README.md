@@ -179,6 +179,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [An interrupted admit paid the newcomer twice, or could not be run again](admit-pays-twice.md)
 - [A party's newcomer could not sign a change of settings](newcomer-cannot-sign-settings.md)
 - [Slow disks were booked as an outage, and a slow replica refused its callers](slow-disks-booked-as-outage.md)
+- [On slow disks, an early close cost more of a brief window than before](lenience-shortens-a-brief-window.md)
 - [One slow disk voided election after election](one-slow-disk-voids-elections.md)
 - [After a wait for room, a sync could confirm a lost write](sync-after-no-room.md)
 - [A leaver's metrics gave no answer](leavers-metrics.md)
@@ -777,6 +778,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Review of the gateways' and the voters' clients' fixes in version 4.1](review-of-gateways-and-voters-clients.md)
 - [A review of pauses, dates and the drain](review-of-the-seal-under-overload.md)
 - [A review of the keyring's locks, parents fetched together, and replacing a party](review-of-the-keyring-and-replacements.md)
+- [A review of version 4.1's fixes to the replicas, the boxes and the reset](review-of-replicas-and-boxes.md)
 - [Second review: "in line", the naming of voters, and knocks](review-2-casting.md)
 - [Second review: the clients, the audits, the console and the pages](review-2-clients.md)
 - [A review of version 4.1's fixes to the console and the voting page](review-of-the-console-and-the-voting-page.md)

@@ -9,6 +9,9 @@ import (
 // Lead is how long before its close a job is sure to count as busy.
 const Lead = time.Minute
 
+// BriefWindow is the least decryption window that is not brief.
+const BriefWindow = time.Minute
+
 // openJobs has the open jobs, with the indexes that spare a replica any pass over them all.
 // Nearly all are idle: they have their keys, and close in hours or days.
 type openJobs struct {
@@ -16,6 +19,8 @@ type openJobs struct {
 	// busy has those that are not voting, or close by horizonMs.
 	busy      map[uint64]*api.Job
 	horizonMs int64
+	// brief has those whose decryption window is, however far off their close.
+	brief map[uint64]bool
 	// dealing has those that await their dealings, by shard.
 	dealing index[uint32, *api.Job]
 	// unsummed has the time of the seal of each job that awaits its total.
@@ -32,7 +37,7 @@ func newOpenJobs() openJobs {
 	return openJobs{
 		byID: map[uint64]Update{}, busy: map[uint64]*api.Job{}, dealing: index[uint32, *api.Job]{}, unsummed: map[uint64]int64{},
 		byMember: index[string, uint64]{}, byGateway: index[string, uint64]{}, moved: index[string, uint64]{},
-		byRoll: index[uint64, uint64]{},
+		byRoll: index[uint64, uint64]{}, brief: map[uint64]bool{},
 	}
 }
 
@@ -56,6 +61,9 @@ func (o *openJobs) put(update Update) {
 	}
 	if before.GetStage() == job.Stage && len(before.GetMoves()) == len(job.Moves) {
 		return // as after nearly every entry
+	}
+	if delete(o.brief, job.Id); !job.Stage.Final() && job.Spec().GetDecryptWindowMs() < BriefWindow.Milliseconds() {
+		o.brief[job.Id] = true
 	}
 	if roll := job.Spec().GetRoll(); roll != 0 {
 		noteRoll(o.byRoll, roll, job.Id)
