@@ -8,6 +8,8 @@
 
 **Fix.** There is no lenience while any open poll has under a minute to decrypt. Then 10 of 10 completed. The samples are small, and with 13 s it made no clear difference: 2 of 12 completed, against 1 of 12 before and 6 of 10 on version 4.0. That gap was not traced; those runs closed at a fixed period, which may have fallen in step with the syncs.
 
+On a quiet machine, in three runs of each version in turns, with syncs of 1.1 s and closes at random times, that gap did not show. With 13 s, 16 of 33 polls failed on version 4.0, and 18 of 33 now. With 16 s it was 2 and 3 of 17. None named a member.
+
 **Cost.** While such a poll is open, slow disks are booked as an outage, as in version 4.0. The simulation still goes by the close.
 
 **Test.** `TestAPollWithABriefWindowEndsLenienceLongBeforeItsClose`. It checks the decision, and not the polls' outcomes.

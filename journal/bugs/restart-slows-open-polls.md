@@ -16,4 +16,11 @@ A page is read only beside a question, so a poll with a million rows and few vot
 **Test.** `TestARestartedGatewayReadsWhoHasVotedOnce`, also with each replica in turn hiding the rows.
 
 **On real processes,** with 35,000 voters at 1,000 a second and the gateways on one core. Three runs each, in turns, beside five other runs on one machine of 32 cores whose host took up to a tenth of its time. Nobody was lost in three runs, and the median wait was 5.4, 4.5 and 1.8 s.
-Two runs of version 4.0 did not start, and the third lost 15, with a median of 5.7 s. The core was full in all, and the host's noise was as large as the difference. So the gain in rate has yet to be measured, against a run with no restart.
+Two runs of version 4.0 did not start, and the third lost 15, with a median of 5.7 s. The core was full in all, and the host's noise was as large as the difference.
+
+So it was measured again on a quiet machine, at 600 voters a second, three times in turns. This is how busy the gateways' core was, beside a run with no restart:
+
+| | Restarted | Not restarted |
+|---|--:|--:|
+| Version 4.0 | 98, 90, 89% | 66, 66, 66% |
+| Now | 55, 69, 68% | 58, 70, 75% |

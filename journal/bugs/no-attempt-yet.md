@@ -1,0 +1,32 @@
+# Bugs of version 4.0 that have had no attempt, and have no test
+
+**Found by** independent tests of version 4.0, and by reading its journal. None has been played again on version 4.1.
+
+## At the limits
+
+- 1,500 polls that closed together, with a restarted gateway and a paused ledger, did not recover in two runs of two. A third run, whose observers shared one client, did.
+- Polls whose deadline fell in a total outage failed 2.3 s after the replicas' return, where 2 are promised.
+- With 20,000 polls the manual wants 8 GiB for a replica, whose unit allows 4.
+- A device whose clock is over 30 s slow takes a near close for a far one, and waits at hung gateways.
+- An observer prepares 48 polls at a time, so thousands on a dead shard hold up other polls' results.
+- A killed replica took about 40 s to be level again under load. Operators and gateways may not hear of an era while a leaver still answers.
+- With over half of the stake dead, every new poll is refused for three days.
+- A dealing for a locked poll that takes over 10 s to reach a replica is never taken.
+- The lab cannot start many hundreds of operators on far links.
+
+## The commands
+
+- A write that is repeated after it expires can get `Expired`, though it was made.
+- A voter who is refused as `OverWeight`, and later counted, still leaves a warning.
+- `vote --change` cannot change an election's whole ballot. `vote` called a true refusal unproved beside a dead gateway.
+- `/readyz` passes a replica that has been shown a longer log. Only `doctor` fails it.
+
+## The pages
+
+- In a paper election, members' pages show the online leader and never the winner, and a region with too few online ballots is told that too few people voted.
+- A motion that was set aside gives its planned close. The log has a refused action as done. The help desk sees who has voted, which the guide does not say.
+- A corrected members file drops the chosen columns. An edited invitation sends English to the members of every language. A link carries no language.
+- Paper totals that are typed and not signed are lost on changing tabs. The editor deletes a question with no undo.
+- The room's screen can miss the result of one of two open motions.
+- A replaced link is mailed twice if invitations went from both an election and its roll.
+- Moving a member offers no list of groups, searches take ’ and ' for different, and some errors speak the code's language.
