@@ -216,10 +216,7 @@ func (d *Desk) EndMeeting(ctx context.Context, front string) error {
 	return d.atMeeting(front, func(tx *store.Tables, p *Poll) error {
 		polls, err := tx.Polls.OnRoll(p)
 		for _, poll := range polls {
-			if poll.Shown != (store.Shown{}) {
-				poll.Shown = store.Shown{}
-				err = cmp.Or(err, tx.Polls.Put(poll))
-			}
+			err = cmp.Or(err, leaveMeeting(tx, poll))
 		}
 		what := fmt.Sprintf("ended the meeting, with %d present and %d represented, who weighed %s", last.Present.Heads, last.Represented.Heads, last.Together.Weight)
 		return cmp.Or(err, tx.Attendance.Clear(p), d.log(tx, p, what, actions.Counts{}, ""))

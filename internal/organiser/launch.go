@@ -56,7 +56,7 @@ func (d *Desk) Launch(ctx context.Context, id string, most uint64) error {
 		if now.Standing != nil {
 			if now.Admitted = proposed.crowds.Size(); number == 0 { // or else it opened at another time
 				now.Inquorate = store.Inquorate{}
-				now.Inquorate.AtOpening, err = lackOfQuorum(tx, now, "opened")
+				now.Inquorate.AtOpening, err = lackOfQuorum(tx, now, "voting opened")
 			}
 			return err
 		}

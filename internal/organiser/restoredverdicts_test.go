@@ -96,3 +96,30 @@ func TestARestoreKeepsThatAMeetingLackedItsQuorum(t *testing.T) {
 		}
 	})
 }
+
+func TestAMotionThatIsClosedAfterItsMeetingGoesByThoseWhoWereThere(t *testing.T) {
+	for want, stays := range map[string]bool{"Carried. ": true, "Carried. The meeting lacked its quorum when it ended: it needed 1, and had 0.": false} {
+		t.Run(fmt.Sprint("stays ", stays), func(t *testing.T) {
+			inClub(t, func(o *office, _ *bubble.Network) {
+				o.config.Render = func(r *observing.Result) (map[string][]byte, error) {
+					return map[string][]byte{"txt": []byte("Carried. " + r.Inquorate)}, nil
+				}
+				front := o.makeRollCalmly()
+				o.must(o.SetMeetingQuorum(front, store.MeetingQuorum{Written: "1"}))
+				o.must(o.CheckIn(front, 0, true))
+				o.id = o.motion(front)
+				o.must(o.launching(o.Context()))
+				o.await(isOpen)
+				o.must(o.voteIn(o.poll().Number, o.link(0)))
+				o.must(o.CheckIn(front, 0, stays))
+				o.must(o.EndMeeting(o.Context(), front))
+				o.must(o.EndMeeting(o.Context(), front))
+				o.await(func(Status) bool { return o.CloseNow(o.Context(), o.id) == nil })
+				o.await(func(s Status) bool { return s.HasResult })
+				if text, err := o.Result(o.id, "txt"); string(text) != want {
+					o.Errorf("the result is %q: %v", text, err)
+				}
+			})
+		})
+	}
+}

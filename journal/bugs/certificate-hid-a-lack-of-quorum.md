@@ -17,3 +17,9 @@
 **What is left.** The network knows no attendance, so the public page and `election certificate` do not have it. Nor do results that version 4.0 saved.
 
 **Test.** `TestAResultSaysThatItsMeetingLackedAQuorumAndWhoseFigureItsBaseIs`.
+
+## A motion that outlasts its meeting
+
+**Found by** the review of this fix. A motion that the chair closed after ending the meeting was certified as having had nobody present, since the end checks everybody out. It now goes by the attendance at that end.
+
+**Test.** `TestAMotionThatIsClosedAfterItsMeetingGoesByThoseWhoWereThere`.

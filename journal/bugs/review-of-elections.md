@@ -18,7 +18,7 @@ A tester who wrote none of them read the fixes to paper, certificates, launches 
 
 ## Leads
 
-- A motion that closes by itself notes no quorum at its close. One that the chair closes after ending the meeting is said to have had nobody.
+- A motion that closes by itself notes no quorum at its close.
 - A member who is moved after their constituency has closed may back a paper in both. They send only one, so only the bound is loose.
 - A restored draft can find a roll that a reset has closed. If its roll has been changed since, it finds its election and pays nothing, but says "Not every contest was launched".
 - The module takes a gateway's word that an ended poll's details have gone, where Go checks the time.

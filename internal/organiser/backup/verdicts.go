@@ -16,6 +16,7 @@ func keepVerdicts(was, now *store.Poll) {
 	}
 	now.Inquorate.AtOpening = cmp.Or(was.Inquorate.AtOpening, now.Inquorate.AtOpening)
 	now.Inquorate.AtClose = cmp.Or(was.Inquorate.AtClose, now.Inquorate.AtClose)
+	now.Inquorate.MeetingEnded = was.Inquorate.MeetingEnded || now.Inquorate.MeetingEnded
 
 	// Nothing in two returns says which is the later, so the organiser must.
 	own, restored := was.Election, &now.Election

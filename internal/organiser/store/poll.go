@@ -72,6 +72,8 @@ type Poll struct {
 type Inquorate struct {
 	AtOpening string `json:"at_opening,omitempty"`
 	AtClose   string `json:"at_close,omitempty"`
+	// MeetingEnded says that it did so before the close. AtClose is then of that moment.
+	MeetingEnded bool `json:"meeting_ended,omitempty"`
 }
 
 // Public is the part of a [Poll] that may be shown.
