@@ -456,7 +456,7 @@ func TestSettingsThatWereMadeAreAcceptedAgainAfterLaterOnes(t *testing.T) {
 func TestAReplicaThatStartsDuringAResetKeepsItsFloor(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, nil)
-	c.pay(1)
+	c.payUntilAllHaveSigned() // two would do for the payment, and the plan is made from the first one's copy
 	c.stopAll()
 	_, plan := c.planReset(false)
 	stopped := must(ceremony.OpenStopped(c.genesis, c.path(1, "keys"), t.TempDir(), slog.New(slog.DiscardHandler)))
