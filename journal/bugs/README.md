@@ -14,6 +14,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A change from another device was lost unwarned](change-from-another-device.md)
 - [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
 - [Bugs of version 4.0 that have had no attempt, and have no test](no-attempt-yet.md)
+- [A cancelled contest is not found once it is outlived, if an earlier one was launched again](outlived-contest-after-a-relaunch.md)
 - [A backlog near a close starves its own ballots](backlog-near-a-close.md)
 - [A crowd of changes from new devices collapsed](changes-from-new-devices-collapse.md)
 - [Beside a dead box, one whose syncs take over 3 s lets no ballot through](slow-box-beside-a-dead-one.md)

@@ -30,7 +30,7 @@ func TestTheModuleFindsAnElectionBesideOutlivedPolls(t *testing.T) {
 func TestThePagesBallotIsWholeThoughACancelledContestIsOutlived(t *testing.T) {
 	inBrowser(t)
 	b, n := startBrowser(t), startNetworkOf(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3), Retention: time.Second})
-	// An outlived contest is placed by its number, so the first must be launched first, as every organiser's tool does.
+	// An outlived contest is placed by its number, so the first must be launched first, as in any launch that is not repeated.
 	u := n.unite(t, 2, 0).launch(board, firstSeat, firstSeat+1).launch()
 	must(t, organising.New(n.client).Cancel(t.Context(), n.Treasury, u.polls[board].Job.Id))
 	time.Sleep(n.Genesis.Retention())
