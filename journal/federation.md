@@ -293,3 +293,8 @@ The new leader was 40% idle, and the third replica 50%. About 130 polls ended a 
 A slow follower also goes on serving its share of watches and reads, while the others have time to spare. To have it send those elsewhere is the first thing to try, if that can be done without restarting hundreds of watches at once.
 
 **Default windows** would seal about a sixth of these polls 27 s later: those with a number that has not voted, for which the dead gateway might have a voter. At 850 a second, their tallies would end at about 33 s. That is by the rule, and was not run.
+
+## Version 4.1
+
+8. **With the replicas relieved of members, observers and most of their rounds, what sets the pace of `federation`?** On one machine the operators and boxes fill the processors first, and nothing is 80 ms away.
+   The cluster is as for the sixth run. A rehearsal of 30 polls on ten cores checks the scripts first.
