@@ -836,7 +836,7 @@ func (x *SubmitWorkResponse) GetVerdicts() []Reason {
 
 type SubmitTotalsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// At most 64.
+	// At most 64. One may leave out the total's bytes, which some other box is to bring.
 	Totals        []*SubmitTotalRequest `protobuf:"bytes,1,rep,name=totals,proto3" json:"totals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -882,7 +882,11 @@ func (x *SubmitTotalsRequest) GetTotals() []*SubmitTotalRequest {
 type SubmitTotalsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For each, whether SubmitTotal would have succeeded.
-	Taken         []bool `protobuf:"varint,1,rep,packed,name=taken,proto3" json:"taken,omitempty"`
+	Taken []bool `protobuf:"varint,1,rep,packed,name=taken,proto3" json:"taken,omitempty"`
+	// For each, why it was not taken, or nothing if it was. Version 4.0 leaves these out, and takes no total without its bytes.
+	Verdicts []Reason `protobuf:"varint,2,rep,packed,name=verdicts,proto3,enum=quorumglass.v1.Reason" json:"verdicts,omitempty"`
+	// The places, from 0, of those that Q boxes have signed, and whose bytes the replica still lacks.
+	Lacking       []uint32 `protobuf:"varint,3,rep,packed,name=lacking,proto3" json:"lacking,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -920,6 +924,20 @@ func (*SubmitTotalsResponse) Descriptor() ([]byte, []int) {
 func (x *SubmitTotalsResponse) GetTaken() []bool {
 	if x != nil {
 		return x.Taken
+	}
+	return nil
+}
+
+func (x *SubmitTotalsResponse) GetVerdicts() []Reason {
+	if x != nil {
+		return x.Verdicts
+	}
+	return nil
+}
+
+func (x *SubmitTotalsResponse) GetLacking() []uint32 {
+	if x != nil {
+		return x.Lacking
 	}
 	return nil
 }
@@ -1227,9 +1245,11 @@ const file_quorumglass_v1_work_proto_rawDesc = "" +
 	"\x12SubmitWorkResponse\x122\n" +
 	"\bverdicts\x18\x01 \x03(\x0e2\x16.quorumglass.v1.ReasonR\bverdicts\"Q\n" +
 	"\x13SubmitTotalsRequest\x12:\n" +
-	"\x06totals\x18\x01 \x03(\v2\".quorumglass.v1.SubmitTotalRequestR\x06totals\",\n" +
+	"\x06totals\x18\x01 \x03(\v2\".quorumglass.v1.SubmitTotalRequestR\x06totals\"z\n" +
 	"\x14SubmitTotalsResponse\x12\x14\n" +
-	"\x05taken\x18\x01 \x03(\bR\x05taken\"<\n" +
+	"\x05taken\x18\x01 \x03(\bR\x05taken\x122\n" +
+	"\bverdicts\x18\x02 \x03(\x0e2\x16.quorumglass.v1.ReasonR\bverdicts\x12\x18\n" +
+	"\alacking\x18\x03 \x03(\rR\alacking\"<\n" +
 	"\x12AwaitSharesRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\"\\\n" +
@@ -1309,28 +1329,29 @@ var file_quorumglass_v1_work_proto_depIdxs = []int32{
 	1,  // 14: quorumglass.v1.SubmitWorkRequest.work:type_name -> quorumglass.v1.Work
 	21, // 15: quorumglass.v1.SubmitWorkResponse.verdicts:type_name -> quorumglass.v1.Reason
 	26, // 16: quorumglass.v1.SubmitTotalsRequest.totals:type_name -> quorumglass.v1.SubmitTotalRequest
-	20, // 17: quorumglass.v1.AwaitSharesResponse.shares:type_name -> quorumglass.v1.Share
-	19, // 18: quorumglass.v1.Work.Piece.write:type_name -> quorumglass.v1.SignedWrite
-	19, // 19: quorumglass.v1.StoreWorkRequest.Piece.write:type_name -> quorumglass.v1.SignedWrite
-	3,  // 20: quorumglass.v1.WorkService.Carry:input_type -> quorumglass.v1.CarryRequest
-	5,  // 21: quorumglass.v1.WorkService.Combine:input_type -> quorumglass.v1.CombineRequest
-	7,  // 22: quorumglass.v1.WorkService.StoreWork:input_type -> quorumglass.v1.StoreWorkRequest
-	9,  // 23: quorumglass.v1.WorkService.ReadWork:input_type -> quorumglass.v1.ReadWorkRequest
-	11, // 24: quorumglass.v1.WorkIntakeService.SubmitWork:input_type -> quorumglass.v1.SubmitWorkRequest
-	13, // 25: quorumglass.v1.WorkIntakeService.SubmitTotals:input_type -> quorumglass.v1.SubmitTotalsRequest
-	15, // 26: quorumglass.v1.ShareService.AwaitShares:input_type -> quorumglass.v1.AwaitSharesRequest
-	4,  // 27: quorumglass.v1.WorkService.Carry:output_type -> quorumglass.v1.CarryResponse
-	6,  // 28: quorumglass.v1.WorkService.Combine:output_type -> quorumglass.v1.CombineResponse
-	8,  // 29: quorumglass.v1.WorkService.StoreWork:output_type -> quorumglass.v1.StoreWorkResponse
-	10, // 30: quorumglass.v1.WorkService.ReadWork:output_type -> quorumglass.v1.ReadWorkResponse
-	12, // 31: quorumglass.v1.WorkIntakeService.SubmitWork:output_type -> quorumglass.v1.SubmitWorkResponse
-	14, // 32: quorumglass.v1.WorkIntakeService.SubmitTotals:output_type -> quorumglass.v1.SubmitTotalsResponse
-	16, // 33: quorumglass.v1.ShareService.AwaitShares:output_type -> quorumglass.v1.AwaitSharesResponse
-	27, // [27:34] is the sub-list for method output_type
-	20, // [20:27] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	21, // 17: quorumglass.v1.SubmitTotalsResponse.verdicts:type_name -> quorumglass.v1.Reason
+	20, // 18: quorumglass.v1.AwaitSharesResponse.shares:type_name -> quorumglass.v1.Share
+	19, // 19: quorumglass.v1.Work.Piece.write:type_name -> quorumglass.v1.SignedWrite
+	19, // 20: quorumglass.v1.StoreWorkRequest.Piece.write:type_name -> quorumglass.v1.SignedWrite
+	3,  // 21: quorumglass.v1.WorkService.Carry:input_type -> quorumglass.v1.CarryRequest
+	5,  // 22: quorumglass.v1.WorkService.Combine:input_type -> quorumglass.v1.CombineRequest
+	7,  // 23: quorumglass.v1.WorkService.StoreWork:input_type -> quorumglass.v1.StoreWorkRequest
+	9,  // 24: quorumglass.v1.WorkService.ReadWork:input_type -> quorumglass.v1.ReadWorkRequest
+	11, // 25: quorumglass.v1.WorkIntakeService.SubmitWork:input_type -> quorumglass.v1.SubmitWorkRequest
+	13, // 26: quorumglass.v1.WorkIntakeService.SubmitTotals:input_type -> quorumglass.v1.SubmitTotalsRequest
+	15, // 27: quorumglass.v1.ShareService.AwaitShares:input_type -> quorumglass.v1.AwaitSharesRequest
+	4,  // 28: quorumglass.v1.WorkService.Carry:output_type -> quorumglass.v1.CarryResponse
+	6,  // 29: quorumglass.v1.WorkService.Combine:output_type -> quorumglass.v1.CombineResponse
+	8,  // 30: quorumglass.v1.WorkService.StoreWork:output_type -> quorumglass.v1.StoreWorkResponse
+	10, // 31: quorumglass.v1.WorkService.ReadWork:output_type -> quorumglass.v1.ReadWorkResponse
+	12, // 32: quorumglass.v1.WorkIntakeService.SubmitWork:output_type -> quorumglass.v1.SubmitWorkResponse
+	14, // 33: quorumglass.v1.WorkIntakeService.SubmitTotals:output_type -> quorumglass.v1.SubmitTotalsResponse
+	16, // 34: quorumglass.v1.ShareService.AwaitShares:output_type -> quorumglass.v1.AwaitSharesResponse
+	28, // [28:35] is the sub-list for method output_type
+	21, // [21:28] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_work_proto_init() }
