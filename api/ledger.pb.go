@@ -1206,8 +1206,11 @@ type GetJobRequest struct {
 	// A gateway then gives the roll that Q replicas give, or says Unavailable. It is
 	// for whoever gives out voter numbers: a roll has no proof until its job has ended.
 	WithAgreedRoll bool `protobuf:"varint,41,opt,name=with_agreed_roll,json=withAgreedRoll,proto3" json:"with_agreed_roll,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The index of the last milestone that the caller has. A gateway may then answer from the log
+	// as far as it has read it, with only news and the total. That may be a moment out of date.
+	KnownLeaf     uint64 `protobuf:"varint,400,opt,name=known_leaf,json=knownLeaf,proto3" json:"known_leaf,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetJobRequest) Reset() {
@@ -1296,6 +1299,13 @@ func (x *GetJobRequest) GetWithAgreedRoll() bool {
 	return false
 }
 
+func (x *GetJobRequest) GetKnownLeaf() uint64 {
+	if x != nil {
+		return x.KnownLeaf
+	}
+	return 0
+}
+
 type GetJobResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -1313,7 +1323,9 @@ type GetJobResponse struct {
 	Keepers []*Keeper `protobuf:"bytes,40,rep,name=keepers,proto3" json:"keepers,omitempty"`
 	// With a gateway's own copy of an open poll: the latest settings that it has read, if those are
 	// later than the request. They say where ballots go now.
-	Settings      *LogProof `protobuf:"bytes,120,opt,name=settings,proto3" json:"settings,omitempty"`
+	Settings *LogProof `protobuf:"bytes,120,opt,name=settings,proto3" json:"settings,omitempty"`
+	// For known_leaf, in place of the job and its proofs: its later milestones, and all of its notes.
+	News          *LogNews `protobuf:"bytes,400,opt,name=news,proto3" json:"news,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1404,6 +1416,76 @@ func (x *GetJobResponse) GetSettings() *LogProof {
 	return nil
 }
 
+func (x *GetJobResponse) GetNews() *LogNews {
+	if x != nil {
+		return x.News
+	}
+	return nil
+}
+
+// LogNews is milestones and notes of some jobs, in the order of the log that a gateway follows.
+type LogNews struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Proofs []*LogProof            `protobuf:"bytes,1,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	// In a watch: it covers the leaves from this index until before next.
+	// If from is beyond the last response's next, those between were passed over.
+	From          uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	Next          uint64 `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogNews) Reset() {
+	*x = LogNews{}
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogNews) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogNews) ProtoMessage() {}
+
+func (x *LogNews) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogNews.ProtoReflect.Descriptor instead.
+func (*LogNews) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *LogNews) GetProofs() []*LogProof {
+	if x != nil {
+		return x.Proofs
+	}
+	return nil
+}
+
+func (x *LogNews) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *LogNews) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
 type ListJobsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Jobs come newest first, from below this id; zero starts at the newest.
@@ -1433,7 +1515,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[21]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1527,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[21]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1540,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListJobsRequest) GetBefore() uint64 {
@@ -1552,7 +1634,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[22]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1646,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[22]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1659,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -1636,14 +1718,19 @@ type WatchJobsRequest struct {
 	OnlyWhenNeeded bool `protobuf:"varint,11,opt,name=only_when_needed,json=onlyWhenNeeded,proto3" json:"only_when_needed,omitempty"`
 	// With only_new_leaves: the indexes of milestones that earlier streams have proved, which count as this one's.
 	// An open job that has no others, or only a seal that awaits its total, first comes with no proof.
-	ProvedLeaves  []uint64 `protobuf:"varint,12,rep,packed,name=proved_leaves,json=provedLeaves,proto3" json:"proved_leaves,omitempty"`
+	ProvedLeaves []uint64 `protobuf:"varint,12,rep,packed,name=proved_leaves,json=provedLeaves,proto3" json:"proved_leaves,omitempty"`
+	// The reader has the jobs' records, so a gateway may send only news from the log that it follows.
+	// Its responses then have no jobs, totals or revisions. It is not for a watch by operator.
+	OrNews bool `protobuf:"varint,400,opt,name=or_news,json=orNews,proto3" json:"or_news,omitempty"`
+	// With or_news: the last response's next, if there was one.
+	NewsFrom      uint64 `protobuf:"varint,401,opt,name=news_from,json=newsFrom,proto3" json:"news_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchJobsRequest) Reset() {
 	*x = WatchJobsRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[23]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1742,7 @@ func (x *WatchJobsRequest) String() string {
 func (*WatchJobsRequest) ProtoMessage() {}
 
 func (x *WatchJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[23]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1755,7 @@ func (x *WatchJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobsRequest.ProtoReflect.Descriptor instead.
 func (*WatchJobsRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WatchJobsRequest) GetIds() []uint64 {
@@ -1755,6 +1842,20 @@ func (x *WatchJobsRequest) GetProvedLeaves() []uint64 {
 	return nil
 }
 
+func (x *WatchJobsRequest) GetOrNews() bool {
+	if x != nil {
+		return x.OrNews
+	}
+	return false
+}
+
+func (x *WatchJobsRequest) GetNewsFrom() uint64 {
+	if x != nil {
+		return x.NewsFrom
+	}
+	return 0
+}
+
 // A WatchPart is the jobs of one revision, up to an id. One entry can end thousands.
 type WatchPart struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1768,7 +1869,7 @@ type WatchPart struct {
 
 func (x *WatchPart) Reset() {
 	*x = WatchPart{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[24]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1881,7 @@ func (x *WatchPart) String() string {
 func (*WatchPart) ProtoMessage() {}
 
 func (x *WatchPart) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[24]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1894,7 @@ func (x *WatchPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPart.ProtoReflect.Descriptor instead.
 func (*WatchPart) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WatchPart) GetRevision() uint64 {
@@ -1833,14 +1934,16 @@ type WatchJobsResponse struct {
 	// As in GetStatusResponse, but only if they differ from what this stream last said, or at first from the genesis.
 	Addresses []string `protobuf:"bytes,8,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// What has been sent of the next revision, while the stream is bringing the jobs that it begins with.
-	Part          *WatchPart `protobuf:"bytes,9,opt,name=part,proto3" json:"part,omitempty"`
+	Part *WatchPart `protobuf:"bytes,9,opt,name=part,proto3" json:"part,omitempty"`
+	// For or_news. If one response of a stream has it, all do.
+	News          *LogNews `protobuf:"bytes,400,opt,name=news,proto3" json:"news,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchJobsResponse) Reset() {
 	*x = WatchJobsResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[25]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1955,7 @@ func (x *WatchJobsResponse) String() string {
 func (*WatchJobsResponse) ProtoMessage() {}
 
 func (x *WatchJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[25]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1968,7 @@ func (x *WatchJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobsResponse.ProtoReflect.Descriptor instead.
 func (*WatchJobsResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WatchJobsResponse) GetUpdates() []*WatchJobsResponse_Update {
@@ -1931,6 +2034,13 @@ func (x *WatchJobsResponse) GetPart() *WatchPart {
 	return nil
 }
 
+func (x *WatchJobsResponse) GetNews() *LogNews {
+	if x != nil {
+		return x.News
+	}
+	return nil
+}
+
 type AwaitNeedRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -1941,7 +2051,7 @@ type AwaitNeedRequest struct {
 
 func (x *AwaitNeedRequest) Reset() {
 	*x = AwaitNeedRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[26]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2063,7 @@ func (x *AwaitNeedRequest) String() string {
 func (*AwaitNeedRequest) ProtoMessage() {}
 
 func (x *AwaitNeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[26]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2076,7 @@ func (x *AwaitNeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitNeedRequest.ProtoReflect.Descriptor instead.
 func (*AwaitNeedRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AwaitNeedRequest) GetJob() uint64 {
@@ -1993,7 +2103,7 @@ type AwaitNeedResponse struct {
 
 func (x *AwaitNeedResponse) Reset() {
 	*x = AwaitNeedResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[27]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2115,7 @@ func (x *AwaitNeedResponse) String() string {
 func (*AwaitNeedResponse) ProtoMessage() {}
 
 func (x *AwaitNeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[27]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2128,7 @@ func (x *AwaitNeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitNeedResponse.ProtoReflect.Descriptor instead.
 func (*AwaitNeedResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AwaitNeedResponse) GetMissing() uint32 {
@@ -2041,7 +2151,7 @@ type ListBatchesRequest struct {
 
 func (x *ListBatchesRequest) Reset() {
 	*x = ListBatchesRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[28]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2163,7 @@ func (x *ListBatchesRequest) String() string {
 func (*ListBatchesRequest) ProtoMessage() {}
 
 func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[28]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2176,7 @@ func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesRequest.ProtoReflect.Descriptor instead.
 func (*ListBatchesRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListBatchesRequest) GetJob() uint64 {
@@ -2108,7 +2218,7 @@ type ListBatchesResponse struct {
 
 func (x *ListBatchesResponse) Reset() {
 	*x = ListBatchesResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[29]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2230,7 @@ func (x *ListBatchesResponse) String() string {
 func (*ListBatchesResponse) ProtoMessage() {}
 
 func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[29]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2243,7 @@ func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesResponse.ProtoReflect.Descriptor instead.
 func (*ListBatchesResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListBatchesResponse) GetBatches() []*Batch {
@@ -2163,7 +2273,7 @@ type ListRowsRequest struct {
 
 func (x *ListRowsRequest) Reset() {
 	*x = ListRowsRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[30]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2285,7 @@ func (x *ListRowsRequest) String() string {
 func (*ListRowsRequest) ProtoMessage() {}
 
 func (x *ListRowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[30]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2298,7 @@ func (x *ListRowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRowsRequest.ProtoReflect.Descriptor instead.
 func (*ListRowsRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListRowsRequest) GetJob() uint64 {
@@ -2225,7 +2335,7 @@ type ListRowsResponse struct {
 
 func (x *ListRowsResponse) Reset() {
 	*x = ListRowsResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[31]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +2347,7 @@ func (x *ListRowsResponse) String() string {
 func (*ListRowsResponse) ProtoMessage() {}
 
 func (x *ListRowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[31]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2250,7 +2360,7 @@ func (x *ListRowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRowsResponse.ProtoReflect.Descriptor instead.
 func (*ListRowsResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListRowsResponse) GetRows() []*RowProof {
@@ -2285,7 +2395,7 @@ type GetRollRequest struct {
 
 func (x *GetRollRequest) Reset() {
 	*x = GetRollRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[32]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2407,7 @@ func (x *GetRollRequest) String() string {
 func (*GetRollRequest) ProtoMessage() {}
 
 func (x *GetRollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[32]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2420,7 @@ func (x *GetRollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRollRequest.ProtoReflect.Descriptor instead.
 func (*GetRollRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetRollRequest) GetId() uint64 {
@@ -2340,7 +2450,7 @@ type GetRollResponse struct {
 
 func (x *GetRollResponse) Reset() {
 	*x = GetRollResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[33]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2462,7 @@ func (x *GetRollResponse) String() string {
 func (*GetRollResponse) ProtoMessage() {}
 
 func (x *GetRollResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[33]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2475,7 @@ func (x *GetRollResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRollResponse.ProtoReflect.Descriptor instead.
 func (*GetRollResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetRollResponse) GetRoll() *VoterRoll {
@@ -2400,7 +2510,7 @@ type GetReceiptRequest struct {
 
 func (x *GetReceiptRequest) Reset() {
 	*x = GetReceiptRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[34]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2412,7 +2522,7 @@ func (x *GetReceiptRequest) String() string {
 func (*GetReceiptRequest) ProtoMessage() {}
 
 func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[34]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2425,7 +2535,7 @@ func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptRequest.ProtoReflect.Descriptor instead.
 func (*GetReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetReceiptRequest) GetJob() uint64 {
@@ -2458,7 +2568,7 @@ type GetReceiptResponse struct {
 
 func (x *GetReceiptResponse) Reset() {
 	*x = GetReceiptResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[35]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2580,7 @@ func (x *GetReceiptResponse) String() string {
 func (*GetReceiptResponse) ProtoMessage() {}
 
 func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[35]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2593,7 @@ func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptResponse.ProtoReflect.Descriptor instead.
 func (*GetReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetReceiptResponse) GetReceipt() *Receipt {
@@ -2505,7 +2615,7 @@ type GetBlobsRequest struct {
 
 func (x *GetBlobsRequest) Reset() {
 	*x = GetBlobsRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[36]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2627,7 @@ func (x *GetBlobsRequest) String() string {
 func (*GetBlobsRequest) ProtoMessage() {}
 
 func (x *GetBlobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[36]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2640,7 @@ func (x *GetBlobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlobsRequest.ProtoReflect.Descriptor instead.
 func (*GetBlobsRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetBlobsRequest) GetHashes() [][]byte {
@@ -2556,7 +2666,7 @@ type GetBlobsResponse struct {
 
 func (x *GetBlobsResponse) Reset() {
 	*x = GetBlobsResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[37]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +2678,7 @@ func (x *GetBlobsResponse) String() string {
 func (*GetBlobsResponse) ProtoMessage() {}
 
 func (x *GetBlobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[37]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2581,7 +2691,7 @@ func (x *GetBlobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlobsResponse.ProtoReflect.Descriptor instead.
 func (*GetBlobsResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetBlobsResponse) GetBlobs() [][]byte {
@@ -2606,7 +2716,7 @@ type GetSlicesRequest struct {
 
 func (x *GetSlicesRequest) Reset() {
 	*x = GetSlicesRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[38]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2618,7 +2728,7 @@ func (x *GetSlicesRequest) String() string {
 func (*GetSlicesRequest) ProtoMessage() {}
 
 func (x *GetSlicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[38]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2631,7 +2741,7 @@ func (x *GetSlicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSlicesRequest.ProtoReflect.Descriptor instead.
 func (*GetSlicesRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetSlicesRequest) GetJob() uint64 {
@@ -2674,7 +2784,7 @@ type GetSlicesResponse struct {
 
 func (x *GetSlicesResponse) Reset() {
 	*x = GetSlicesResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[39]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +2796,7 @@ func (x *GetSlicesResponse) String() string {
 func (*GetSlicesResponse) ProtoMessage() {}
 
 func (x *GetSlicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[39]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +2809,7 @@ func (x *GetSlicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSlicesResponse.ProtoReflect.Descriptor instead.
 func (*GetSlicesResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetSlicesResponse) GetSlices() [][]byte {
@@ -2728,7 +2838,7 @@ type DealtSlice struct {
 
 func (x *DealtSlice) Reset() {
 	*x = DealtSlice{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[40]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2850,7 @@ func (x *DealtSlice) String() string {
 func (*DealtSlice) ProtoMessage() {}
 
 func (x *DealtSlice) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[40]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2863,7 @@ func (x *DealtSlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DealtSlice.ProtoReflect.Descriptor instead.
 func (*DealtSlice) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DealtSlice) GetSlice() []byte {
@@ -2785,7 +2895,7 @@ type GetCheckpointRequest struct {
 
 func (x *GetCheckpointRequest) Reset() {
 	*x = GetCheckpointRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[41]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2797,7 +2907,7 @@ func (x *GetCheckpointRequest) String() string {
 func (*GetCheckpointRequest) ProtoMessage() {}
 
 func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[41]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2810,7 +2920,7 @@ func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetCheckpointRequest) GetSinceSize() uint64 {
@@ -2850,7 +2960,7 @@ type GetCheckpointResponse struct {
 
 func (x *GetCheckpointResponse) Reset() {
 	*x = GetCheckpointResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[42]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2862,7 +2972,7 @@ func (x *GetCheckpointResponse) String() string {
 func (*GetCheckpointResponse) ProtoMessage() {}
 
 func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[42]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2875,7 +2985,7 @@ func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetCheckpointResponse) GetCheckpoint() string {
@@ -2916,7 +3026,7 @@ type GetLeavesRequest struct {
 
 func (x *GetLeavesRequest) Reset() {
 	*x = GetLeavesRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[43]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2928,7 +3038,7 @@ func (x *GetLeavesRequest) String() string {
 func (*GetLeavesRequest) ProtoMessage() {}
 
 func (x *GetLeavesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[43]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2941,7 +3051,7 @@ func (x *GetLeavesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeavesRequest.ProtoReflect.Descriptor instead.
 func (*GetLeavesRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetLeavesRequest) GetFrom() uint64 {
@@ -2968,7 +3078,7 @@ type GetLeavesResponse struct {
 
 func (x *GetLeavesResponse) Reset() {
 	*x = GetLeavesResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[44]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2980,7 +3090,7 @@ func (x *GetLeavesResponse) String() string {
 func (*GetLeavesResponse) ProtoMessage() {}
 
 func (x *GetLeavesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[44]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2993,7 +3103,7 @@ func (x *GetLeavesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeavesResponse.ProtoReflect.Descriptor instead.
 func (*GetLeavesResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetLeavesResponse) GetProof() *LogProof {
@@ -3011,7 +3121,7 @@ type GetErasRequest struct {
 
 func (x *GetErasRequest) Reset() {
 	*x = GetErasRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[45]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3023,7 +3133,7 @@ func (x *GetErasRequest) String() string {
 func (*GetErasRequest) ProtoMessage() {}
 
 func (x *GetErasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[45]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3036,7 +3146,7 @@ func (x *GetErasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasRequest.ProtoReflect.Descriptor instead.
 func (*GetErasRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 type GetErasResponse struct {
@@ -3049,7 +3159,7 @@ type GetErasResponse struct {
 
 func (x *GetErasResponse) Reset() {
 	*x = GetErasResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[46]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3061,7 +3171,7 @@ func (x *GetErasResponse) String() string {
 func (*GetErasResponse) ProtoMessage() {}
 
 func (x *GetErasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[46]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3074,7 +3184,7 @@ func (x *GetErasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasResponse.ProtoReflect.Descriptor instead.
 func (*GetErasResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetErasResponse) GetRecords() []*LogProof {
@@ -3094,7 +3204,7 @@ type GetSettingsResponse_Dropped struct {
 
 func (x *GetSettingsResponse_Dropped) Reset() {
 	*x = GetSettingsResponse_Dropped{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[47]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3106,7 +3216,7 @@ func (x *GetSettingsResponse_Dropped) String() string {
 func (*GetSettingsResponse_Dropped) ProtoMessage() {}
 
 func (x *GetSettingsResponse_Dropped) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[47]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3148,7 +3258,7 @@ type WatchJobsResponse_Update struct {
 
 func (x *WatchJobsResponse_Update) Reset() {
 	*x = WatchJobsResponse_Update{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[48]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3160,7 +3270,7 @@ func (x *WatchJobsResponse_Update) String() string {
 func (*WatchJobsResponse_Update) ProtoMessage() {}
 
 func (x *WatchJobsResponse_Update) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[48]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3173,7 +3283,7 @@ func (x *WatchJobsResponse_Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobsResponse_Update.ProtoReflect.Descriptor instead.
 func (*WatchJobsResponse_Update) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{25, 0}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *WatchJobsResponse_Update) GetJob() *Job {
@@ -3288,7 +3398,7 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"c\n" +
 	"\x15ListOperatorsResponse\x126\n" +
 	"\toperators\x18\x01 \x03(\v2\x18.quorumglass.v1.OperatorR\toperators\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\fR\x04next\"\x9a\x02\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\"\xba\x02\n" +
 	"\rGetJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -3299,7 +3409,9 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\fwith_serials\x18\x05 \x01(\bR\vwithSerials\x120\n" +
 	"\bat_least\x18\x06 \x01(\x0e2\x15.quorumglass.v1.StageR\aatLeast\x12!\n" +
 	"\fwith_keepers\x18( \x01(\bR\vwithKeepers\x12(\n" +
-	"\x10with_agreed_roll\x18) \x01(\bR\x0ewithAgreedRoll\"\xc1\x02\n" +
+	"\x10with_agreed_roll\x18) \x01(\bR\x0ewithAgreedRoll\x12\x1e\n" +
+	"\n" +
+	"known_leaf\x18\x90\x03 \x01(\x04R\tknownLeaf\"\xef\x02\n" +
 	"\x0eGetJobResponse\x12%\n" +
 	"\x03job\x18\x01 \x01(\v2\x13.quorumglass.v1.JobR\x03job\x12.\n" +
 	"\x05proof\x18\x02 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\x12\x10\n" +
@@ -3308,7 +3420,12 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\aserials\x18\x05 \x01(\fR\aserials\x12.\n" +
 	"\x05notes\x18\t \x01(\v2\x18.quorumglass.v1.LogProofR\x05notes\x120\n" +
 	"\akeepers\x18( \x03(\v2\x16.quorumglass.v1.KeeperR\akeepers\x124\n" +
-	"\bsettings\x18x \x01(\v2\x18.quorumglass.v1.LogProofR\bsettings\"\xc1\x02\n" +
+	"\bsettings\x18x \x01(\v2\x18.quorumglass.v1.LogProofR\bsettings\x12,\n" +
+	"\x04news\x18\x90\x03 \x01(\v2\x17.quorumglass.v1.LogNewsR\x04news\"c\n" +
+	"\aLogNews\x120\n" +
+	"\x06proofs\x18\x01 \x03(\v2\x18.quorumglass.v1.LogProofR\x06proofs\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\x04R\x04next\"\xc1\x02\n" +
 	"\x0fListJobsRequest\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1b\n" +
@@ -3325,7 +3442,7 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x10ListJobsResponse\x12'\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x13.quorumglass.v1.JobR\x04jobs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12*\n" +
-	"\x11complete_since_ms\x18\x03 \x01(\x03R\x0fcompleteSinceMs\"\xa7\x03\n" +
+	"\x11complete_since_ms\x18\x03 \x01(\x03R\x0fcompleteSinceMs\"\xdf\x03\n" +
 	"\x10WatchJobsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\fR\boperator\x12%\n" +
@@ -3342,11 +3459,13 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x0fonly_new_leaves\x18\n" +
 	" \x01(\bR\ronlyNewLeaves\x12(\n" +
 	"\x10only_when_needed\x18\v \x01(\bR\x0eonlyWhenNeeded\x12#\n" +
-	"\rproved_leaves\x18\f \x03(\x04R\fprovedLeaves\"[\n" +
+	"\rproved_leaves\x18\f \x03(\x04R\fprovedLeaves\x12\x18\n" +
+	"\aor_news\x18\x90\x03 \x01(\bR\x06orNews\x12\x1c\n" +
+	"\tnews_from\x18\x91\x03 \x01(\x04R\bnewsFrom\"[\n" +
 	"\tWatchPart\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12\x19\n" +
-	"\bbegan_at\x18\x03 \x01(\x04R\abeganAt\"\xc3\x03\n" +
+	"\bbegan_at\x18\x03 \x01(\x04R\abeganAt\"\xf1\x03\n" +
 	"\x11WatchJobsResponse\x12B\n" +
 	"\aupdates\x18\x01 \x03(\v2(.quorumglass.v1.WatchJobsResponse.UpdateR\aupdates\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x16\n" +
@@ -3356,7 +3475,8 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\aswamped\x18\x06 \x01(\bR\aswamped\x12\x12\n" +
 	"\x04rush\x18\a \x01(\bR\x04rush\x12\x1c\n" +
 	"\taddresses\x18\b \x03(\tR\taddresses\x12-\n" +
-	"\x04part\x18\t \x01(\v2\x19.quorumglass.v1.WatchPartR\x04part\x1au\n" +
+	"\x04part\x18\t \x01(\v2\x19.quorumglass.v1.WatchPartR\x04part\x12,\n" +
+	"\x04news\x18\x90\x03 \x01(\v2\x17.quorumglass.v1.LogNewsR\x04news\x1au\n" +
 	"\x06Update\x12%\n" +
 	"\x03job\x18\x01 \x01(\v2\x13.quorumglass.v1.JobR\x03job\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\fR\x05total\x12.\n" +
@@ -3475,7 +3595,7 @@ func file_quorumglass_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_quorumglass_v1_ledger_proto_rawDescData
 }
 
-var file_quorumglass_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_quorumglass_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_quorumglass_v1_ledger_proto_goTypes = []any{
 	(*SubmitRequest)(nil),               // 0: quorumglass.v1.SubmitRequest
 	(*SubmitResponse)(nil),              // 1: quorumglass.v1.SubmitResponse
@@ -3498,139 +3618,143 @@ var file_quorumglass_v1_ledger_proto_goTypes = []any{
 	(*ListOperatorsResponse)(nil),       // 18: quorumglass.v1.ListOperatorsResponse
 	(*GetJobRequest)(nil),               // 19: quorumglass.v1.GetJobRequest
 	(*GetJobResponse)(nil),              // 20: quorumglass.v1.GetJobResponse
-	(*ListJobsRequest)(nil),             // 21: quorumglass.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),            // 22: quorumglass.v1.ListJobsResponse
-	(*WatchJobsRequest)(nil),            // 23: quorumglass.v1.WatchJobsRequest
-	(*WatchPart)(nil),                   // 24: quorumglass.v1.WatchPart
-	(*WatchJobsResponse)(nil),           // 25: quorumglass.v1.WatchJobsResponse
-	(*AwaitNeedRequest)(nil),            // 26: quorumglass.v1.AwaitNeedRequest
-	(*AwaitNeedResponse)(nil),           // 27: quorumglass.v1.AwaitNeedResponse
-	(*ListBatchesRequest)(nil),          // 28: quorumglass.v1.ListBatchesRequest
-	(*ListBatchesResponse)(nil),         // 29: quorumglass.v1.ListBatchesResponse
-	(*ListRowsRequest)(nil),             // 30: quorumglass.v1.ListRowsRequest
-	(*ListRowsResponse)(nil),            // 31: quorumglass.v1.ListRowsResponse
-	(*GetRollRequest)(nil),              // 32: quorumglass.v1.GetRollRequest
-	(*GetRollResponse)(nil),             // 33: quorumglass.v1.GetRollResponse
-	(*GetReceiptRequest)(nil),           // 34: quorumglass.v1.GetReceiptRequest
-	(*GetReceiptResponse)(nil),          // 35: quorumglass.v1.GetReceiptResponse
-	(*GetBlobsRequest)(nil),             // 36: quorumglass.v1.GetBlobsRequest
-	(*GetBlobsResponse)(nil),            // 37: quorumglass.v1.GetBlobsResponse
-	(*GetSlicesRequest)(nil),            // 38: quorumglass.v1.GetSlicesRequest
-	(*GetSlicesResponse)(nil),           // 39: quorumglass.v1.GetSlicesResponse
-	(*DealtSlice)(nil),                  // 40: quorumglass.v1.DealtSlice
-	(*GetCheckpointRequest)(nil),        // 41: quorumglass.v1.GetCheckpointRequest
-	(*GetCheckpointResponse)(nil),       // 42: quorumglass.v1.GetCheckpointResponse
-	(*GetLeavesRequest)(nil),            // 43: quorumglass.v1.GetLeavesRequest
-	(*GetLeavesResponse)(nil),           // 44: quorumglass.v1.GetLeavesResponse
-	(*GetErasRequest)(nil),              // 45: quorumglass.v1.GetErasRequest
-	(*GetErasResponse)(nil),             // 46: quorumglass.v1.GetErasResponse
-	(*GetSettingsResponse_Dropped)(nil), // 47: quorumglass.v1.GetSettingsResponse.Dropped
-	(*WatchJobsResponse_Update)(nil),    // 48: quorumglass.v1.WatchJobsResponse.Update
-	(*SignedWrite)(nil),                 // 49: quorumglass.v1.SignedWrite
-	(*Outcome)(nil),                     // 50: quorumglass.v1.Outcome
-	(*LogProof)(nil),                    // 51: quorumglass.v1.LogProof
-	(*RowProof)(nil),                    // 52: quorumglass.v1.RowProof
-	(*TurnProof)(nil),                   // 53: quorumglass.v1.TurnProof
-	(*LogHead)(nil),                     // 54: quorumglass.v1.LogHead
-	(*Refusal_Signature)(nil),           // 55: quorumglass.v1.Refusal.Signature
-	(*JobSpec)(nil),                     // 56: quorumglass.v1.JobSpec
-	(*Operator)(nil),                    // 57: quorumglass.v1.Operator
-	(Stage)(0),                          // 58: quorumglass.v1.Stage
-	(*Job)(nil),                         // 59: quorumglass.v1.Job
-	(*Keeper)(nil),                      // 60: quorumglass.v1.Keeper
-	(*Batch)(nil),                       // 61: quorumglass.v1.Batch
-	(*VoterRoll)(nil),                   // 62: quorumglass.v1.VoterRoll
-	(*Receipt)(nil),                     // 63: quorumglass.v1.Receipt
+	(*LogNews)(nil),                     // 21: quorumglass.v1.LogNews
+	(*ListJobsRequest)(nil),             // 22: quorumglass.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),            // 23: quorumglass.v1.ListJobsResponse
+	(*WatchJobsRequest)(nil),            // 24: quorumglass.v1.WatchJobsRequest
+	(*WatchPart)(nil),                   // 25: quorumglass.v1.WatchPart
+	(*WatchJobsResponse)(nil),           // 26: quorumglass.v1.WatchJobsResponse
+	(*AwaitNeedRequest)(nil),            // 27: quorumglass.v1.AwaitNeedRequest
+	(*AwaitNeedResponse)(nil),           // 28: quorumglass.v1.AwaitNeedResponse
+	(*ListBatchesRequest)(nil),          // 29: quorumglass.v1.ListBatchesRequest
+	(*ListBatchesResponse)(nil),         // 30: quorumglass.v1.ListBatchesResponse
+	(*ListRowsRequest)(nil),             // 31: quorumglass.v1.ListRowsRequest
+	(*ListRowsResponse)(nil),            // 32: quorumglass.v1.ListRowsResponse
+	(*GetRollRequest)(nil),              // 33: quorumglass.v1.GetRollRequest
+	(*GetRollResponse)(nil),             // 34: quorumglass.v1.GetRollResponse
+	(*GetReceiptRequest)(nil),           // 35: quorumglass.v1.GetReceiptRequest
+	(*GetReceiptResponse)(nil),          // 36: quorumglass.v1.GetReceiptResponse
+	(*GetBlobsRequest)(nil),             // 37: quorumglass.v1.GetBlobsRequest
+	(*GetBlobsResponse)(nil),            // 38: quorumglass.v1.GetBlobsResponse
+	(*GetSlicesRequest)(nil),            // 39: quorumglass.v1.GetSlicesRequest
+	(*GetSlicesResponse)(nil),           // 40: quorumglass.v1.GetSlicesResponse
+	(*DealtSlice)(nil),                  // 41: quorumglass.v1.DealtSlice
+	(*GetCheckpointRequest)(nil),        // 42: quorumglass.v1.GetCheckpointRequest
+	(*GetCheckpointResponse)(nil),       // 43: quorumglass.v1.GetCheckpointResponse
+	(*GetLeavesRequest)(nil),            // 44: quorumglass.v1.GetLeavesRequest
+	(*GetLeavesResponse)(nil),           // 45: quorumglass.v1.GetLeavesResponse
+	(*GetErasRequest)(nil),              // 46: quorumglass.v1.GetErasRequest
+	(*GetErasResponse)(nil),             // 47: quorumglass.v1.GetErasResponse
+	(*GetSettingsResponse_Dropped)(nil), // 48: quorumglass.v1.GetSettingsResponse.Dropped
+	(*WatchJobsResponse_Update)(nil),    // 49: quorumglass.v1.WatchJobsResponse.Update
+	(*SignedWrite)(nil),                 // 50: quorumglass.v1.SignedWrite
+	(*Outcome)(nil),                     // 51: quorumglass.v1.Outcome
+	(*LogProof)(nil),                    // 52: quorumglass.v1.LogProof
+	(*RowProof)(nil),                    // 53: quorumglass.v1.RowProof
+	(*TurnProof)(nil),                   // 54: quorumglass.v1.TurnProof
+	(*LogHead)(nil),                     // 55: quorumglass.v1.LogHead
+	(*Refusal_Signature)(nil),           // 56: quorumglass.v1.Refusal.Signature
+	(*JobSpec)(nil),                     // 57: quorumglass.v1.JobSpec
+	(*Operator)(nil),                    // 58: quorumglass.v1.Operator
+	(Stage)(0),                          // 59: quorumglass.v1.Stage
+	(*Job)(nil),                         // 60: quorumglass.v1.Job
+	(*Keeper)(nil),                      // 61: quorumglass.v1.Keeper
+	(*Batch)(nil),                       // 62: quorumglass.v1.Batch
+	(*VoterRoll)(nil),                   // 63: quorumglass.v1.VoterRoll
+	(*Receipt)(nil),                     // 64: quorumglass.v1.Receipt
 }
 var file_quorumglass_v1_ledger_proto_depIdxs = []int32{
-	49, // 0: quorumglass.v1.SubmitRequest.write:type_name -> quorumglass.v1.SignedWrite
-	50, // 1: quorumglass.v1.SubmitResponse.outcome:type_name -> quorumglass.v1.Outcome
-	51, // 2: quorumglass.v1.GetReleaseResponse.proof:type_name -> quorumglass.v1.LogProof
-	51, // 3: quorumglass.v1.GetFatesResponse.proof:type_name -> quorumglass.v1.LogProof
-	52, // 4: quorumglass.v1.GetFatesResponse.rows:type_name -> quorumglass.v1.RowProof
-	53, // 5: quorumglass.v1.GetFatesResponse.turns:type_name -> quorumglass.v1.TurnProof
-	54, // 6: quorumglass.v1.GetStatusResponse.head:type_name -> quorumglass.v1.LogHead
+	50, // 0: quorumglass.v1.SubmitRequest.write:type_name -> quorumglass.v1.SignedWrite
+	51, // 1: quorumglass.v1.SubmitResponse.outcome:type_name -> quorumglass.v1.Outcome
+	52, // 2: quorumglass.v1.GetReleaseResponse.proof:type_name -> quorumglass.v1.LogProof
+	52, // 3: quorumglass.v1.GetFatesResponse.proof:type_name -> quorumglass.v1.LogProof
+	53, // 4: quorumglass.v1.GetFatesResponse.rows:type_name -> quorumglass.v1.RowProof
+	54, // 5: quorumglass.v1.GetFatesResponse.turns:type_name -> quorumglass.v1.TurnProof
+	55, // 6: quorumglass.v1.GetStatusResponse.head:type_name -> quorumglass.v1.LogHead
 	8,  // 7: quorumglass.v1.GetStatusResponse.horizon:type_name -> quorumglass.v1.Horizon
-	51, // 8: quorumglass.v1.GetSettingsResponse.proof:type_name -> quorumglass.v1.LogProof
-	55, // 9: quorumglass.v1.GetSettingsResponse.signatures:type_name -> quorumglass.v1.Refusal.Signature
-	47, // 10: quorumglass.v1.GetSettingsResponse.dropped:type_name -> quorumglass.v1.GetSettingsResponse.Dropped
-	56, // 11: quorumglass.v1.GetQuoteRequest.spec:type_name -> quorumglass.v1.JobSpec
-	57, // 12: quorumglass.v1.GetOperatorResponse.operator:type_name -> quorumglass.v1.Operator
-	51, // 13: quorumglass.v1.GetOperatorResponse.proof:type_name -> quorumglass.v1.LogProof
-	57, // 14: quorumglass.v1.ListOperatorsResponse.operators:type_name -> quorumglass.v1.Operator
-	58, // 15: quorumglass.v1.GetJobRequest.at_least:type_name -> quorumglass.v1.Stage
-	59, // 16: quorumglass.v1.GetJobResponse.job:type_name -> quorumglass.v1.Job
-	51, // 17: quorumglass.v1.GetJobResponse.proof:type_name -> quorumglass.v1.LogProof
-	51, // 18: quorumglass.v1.GetJobResponse.notes:type_name -> quorumglass.v1.LogProof
-	60, // 19: quorumglass.v1.GetJobResponse.keepers:type_name -> quorumglass.v1.Keeper
-	51, // 20: quorumglass.v1.GetJobResponse.settings:type_name -> quorumglass.v1.LogProof
-	59, // 21: quorumglass.v1.ListJobsResponse.jobs:type_name -> quorumglass.v1.Job
-	24, // 22: quorumglass.v1.WatchJobsRequest.after_part:type_name -> quorumglass.v1.WatchPart
-	48, // 23: quorumglass.v1.WatchJobsResponse.updates:type_name -> quorumglass.v1.WatchJobsResponse.Update
-	54, // 24: quorumglass.v1.WatchJobsResponse.head:type_name -> quorumglass.v1.LogHead
-	24, // 25: quorumglass.v1.WatchJobsResponse.part:type_name -> quorumglass.v1.WatchPart
-	58, // 26: quorumglass.v1.AwaitNeedRequest.stage:type_name -> quorumglass.v1.Stage
-	61, // 27: quorumglass.v1.ListBatchesResponse.batches:type_name -> quorumglass.v1.Batch
-	51, // 28: quorumglass.v1.ListBatchesResponse.proof:type_name -> quorumglass.v1.LogProof
-	52, // 29: quorumglass.v1.ListRowsResponse.rows:type_name -> quorumglass.v1.RowProof
-	51, // 30: quorumglass.v1.ListRowsResponse.proof:type_name -> quorumglass.v1.LogProof
-	62, // 31: quorumglass.v1.GetRollResponse.roll:type_name -> quorumglass.v1.VoterRoll
-	51, // 32: quorumglass.v1.GetRollResponse.proof:type_name -> quorumglass.v1.LogProof
-	63, // 33: quorumglass.v1.GetReceiptResponse.receipt:type_name -> quorumglass.v1.Receipt
-	40, // 34: quorumglass.v1.GetSlicesResponse.dealt:type_name -> quorumglass.v1.DealtSlice
-	51, // 35: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
-	51, // 36: quorumglass.v1.GetErasResponse.records:type_name -> quorumglass.v1.LogProof
-	59, // 37: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
-	51, // 38: quorumglass.v1.WatchJobsResponse.Update.proof:type_name -> quorumglass.v1.LogProof
-	0,  // 39: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
-	6,  // 40: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
-	9,  // 41: quorumglass.v1.LedgerService.GetSettings:input_type -> quorumglass.v1.GetSettingsRequest
-	45, // 42: quorumglass.v1.LedgerService.GetEras:input_type -> quorumglass.v1.GetErasRequest
-	11, // 43: quorumglass.v1.LedgerService.GetQuote:input_type -> quorumglass.v1.GetQuoteRequest
-	13, // 44: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
-	15, // 45: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
-	17, // 46: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
-	19, // 47: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
-	21, // 48: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
-	23, // 49: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
-	26, // 50: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
-	28, // 51: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
-	30, // 52: quorumglass.v1.LedgerService.ListRows:input_type -> quorumglass.v1.ListRowsRequest
-	32, // 53: quorumglass.v1.LedgerService.GetRoll:input_type -> quorumglass.v1.GetRollRequest
-	2,  // 54: quorumglass.v1.LedgerService.GetRelease:input_type -> quorumglass.v1.GetReleaseRequest
-	34, // 55: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
-	4,  // 56: quorumglass.v1.LedgerService.GetFates:input_type -> quorumglass.v1.GetFatesRequest
-	36, // 57: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
-	38, // 58: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
-	41, // 59: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
-	43, // 60: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
-	1,  // 61: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
-	7,  // 62: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
-	10, // 63: quorumglass.v1.LedgerService.GetSettings:output_type -> quorumglass.v1.GetSettingsResponse
-	46, // 64: quorumglass.v1.LedgerService.GetEras:output_type -> quorumglass.v1.GetErasResponse
-	12, // 65: quorumglass.v1.LedgerService.GetQuote:output_type -> quorumglass.v1.GetQuoteResponse
-	14, // 66: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
-	16, // 67: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
-	18, // 68: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
-	20, // 69: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
-	22, // 70: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
-	25, // 71: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
-	27, // 72: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
-	29, // 73: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
-	31, // 74: quorumglass.v1.LedgerService.ListRows:output_type -> quorumglass.v1.ListRowsResponse
-	33, // 75: quorumglass.v1.LedgerService.GetRoll:output_type -> quorumglass.v1.GetRollResponse
-	3,  // 76: quorumglass.v1.LedgerService.GetRelease:output_type -> quorumglass.v1.GetReleaseResponse
-	35, // 77: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
-	5,  // 78: quorumglass.v1.LedgerService.GetFates:output_type -> quorumglass.v1.GetFatesResponse
-	37, // 79: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
-	39, // 80: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
-	42, // 81: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
-	44, // 82: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
-	61, // [61:83] is the sub-list for method output_type
-	39, // [39:61] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	52, // 8: quorumglass.v1.GetSettingsResponse.proof:type_name -> quorumglass.v1.LogProof
+	56, // 9: quorumglass.v1.GetSettingsResponse.signatures:type_name -> quorumglass.v1.Refusal.Signature
+	48, // 10: quorumglass.v1.GetSettingsResponse.dropped:type_name -> quorumglass.v1.GetSettingsResponse.Dropped
+	57, // 11: quorumglass.v1.GetQuoteRequest.spec:type_name -> quorumglass.v1.JobSpec
+	58, // 12: quorumglass.v1.GetOperatorResponse.operator:type_name -> quorumglass.v1.Operator
+	52, // 13: quorumglass.v1.GetOperatorResponse.proof:type_name -> quorumglass.v1.LogProof
+	58, // 14: quorumglass.v1.ListOperatorsResponse.operators:type_name -> quorumglass.v1.Operator
+	59, // 15: quorumglass.v1.GetJobRequest.at_least:type_name -> quorumglass.v1.Stage
+	60, // 16: quorumglass.v1.GetJobResponse.job:type_name -> quorumglass.v1.Job
+	52, // 17: quorumglass.v1.GetJobResponse.proof:type_name -> quorumglass.v1.LogProof
+	52, // 18: quorumglass.v1.GetJobResponse.notes:type_name -> quorumglass.v1.LogProof
+	61, // 19: quorumglass.v1.GetJobResponse.keepers:type_name -> quorumglass.v1.Keeper
+	52, // 20: quorumglass.v1.GetJobResponse.settings:type_name -> quorumglass.v1.LogProof
+	21, // 21: quorumglass.v1.GetJobResponse.news:type_name -> quorumglass.v1.LogNews
+	52, // 22: quorumglass.v1.LogNews.proofs:type_name -> quorumglass.v1.LogProof
+	60, // 23: quorumglass.v1.ListJobsResponse.jobs:type_name -> quorumglass.v1.Job
+	25, // 24: quorumglass.v1.WatchJobsRequest.after_part:type_name -> quorumglass.v1.WatchPart
+	49, // 25: quorumglass.v1.WatchJobsResponse.updates:type_name -> quorumglass.v1.WatchJobsResponse.Update
+	55, // 26: quorumglass.v1.WatchJobsResponse.head:type_name -> quorumglass.v1.LogHead
+	25, // 27: quorumglass.v1.WatchJobsResponse.part:type_name -> quorumglass.v1.WatchPart
+	21, // 28: quorumglass.v1.WatchJobsResponse.news:type_name -> quorumglass.v1.LogNews
+	59, // 29: quorumglass.v1.AwaitNeedRequest.stage:type_name -> quorumglass.v1.Stage
+	62, // 30: quorumglass.v1.ListBatchesResponse.batches:type_name -> quorumglass.v1.Batch
+	52, // 31: quorumglass.v1.ListBatchesResponse.proof:type_name -> quorumglass.v1.LogProof
+	53, // 32: quorumglass.v1.ListRowsResponse.rows:type_name -> quorumglass.v1.RowProof
+	52, // 33: quorumglass.v1.ListRowsResponse.proof:type_name -> quorumglass.v1.LogProof
+	63, // 34: quorumglass.v1.GetRollResponse.roll:type_name -> quorumglass.v1.VoterRoll
+	52, // 35: quorumglass.v1.GetRollResponse.proof:type_name -> quorumglass.v1.LogProof
+	64, // 36: quorumglass.v1.GetReceiptResponse.receipt:type_name -> quorumglass.v1.Receipt
+	41, // 37: quorumglass.v1.GetSlicesResponse.dealt:type_name -> quorumglass.v1.DealtSlice
+	52, // 38: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
+	52, // 39: quorumglass.v1.GetErasResponse.records:type_name -> quorumglass.v1.LogProof
+	60, // 40: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
+	52, // 41: quorumglass.v1.WatchJobsResponse.Update.proof:type_name -> quorumglass.v1.LogProof
+	0,  // 42: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
+	6,  // 43: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
+	9,  // 44: quorumglass.v1.LedgerService.GetSettings:input_type -> quorumglass.v1.GetSettingsRequest
+	46, // 45: quorumglass.v1.LedgerService.GetEras:input_type -> quorumglass.v1.GetErasRequest
+	11, // 46: quorumglass.v1.LedgerService.GetQuote:input_type -> quorumglass.v1.GetQuoteRequest
+	13, // 47: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
+	15, // 48: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
+	17, // 49: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
+	19, // 50: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
+	22, // 51: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
+	24, // 52: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
+	27, // 53: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
+	29, // 54: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
+	31, // 55: quorumglass.v1.LedgerService.ListRows:input_type -> quorumglass.v1.ListRowsRequest
+	33, // 56: quorumglass.v1.LedgerService.GetRoll:input_type -> quorumglass.v1.GetRollRequest
+	2,  // 57: quorumglass.v1.LedgerService.GetRelease:input_type -> quorumglass.v1.GetReleaseRequest
+	35, // 58: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
+	4,  // 59: quorumglass.v1.LedgerService.GetFates:input_type -> quorumglass.v1.GetFatesRequest
+	37, // 60: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
+	39, // 61: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
+	42, // 62: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
+	44, // 63: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
+	1,  // 64: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
+	7,  // 65: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
+	10, // 66: quorumglass.v1.LedgerService.GetSettings:output_type -> quorumglass.v1.GetSettingsResponse
+	47, // 67: quorumglass.v1.LedgerService.GetEras:output_type -> quorumglass.v1.GetErasResponse
+	12, // 68: quorumglass.v1.LedgerService.GetQuote:output_type -> quorumglass.v1.GetQuoteResponse
+	14, // 69: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
+	16, // 70: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
+	18, // 71: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
+	20, // 72: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
+	23, // 73: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
+	26, // 74: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
+	28, // 75: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
+	30, // 76: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
+	32, // 77: quorumglass.v1.LedgerService.ListRows:output_type -> quorumglass.v1.ListRowsResponse
+	34, // 78: quorumglass.v1.LedgerService.GetRoll:output_type -> quorumglass.v1.GetRollResponse
+	3,  // 79: quorumglass.v1.LedgerService.GetRelease:output_type -> quorumglass.v1.GetReleaseResponse
+	36, // 80: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
+	5,  // 81: quorumglass.v1.LedgerService.GetFates:output_type -> quorumglass.v1.GetFatesResponse
+	38, // 82: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
+	40, // 83: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
+	43, // 84: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
+	45, // 85: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
+	64, // [64:86] is the sub-list for method output_type
+	42, // [42:64] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_ledger_proto_init() }
@@ -3649,7 +3773,7 @@ func file_quorumglass_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_ledger_proto_rawDesc), len(file_quorumglass_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
