@@ -70,7 +70,7 @@ func (c *checker) fifthEdition() {
 	if c.Rolled == 0 {
 		return
 	}
-	if c.editionAt(c.Rolled) != 4 || c.editionAt(forever) != 5 {
+	if c.editionAt(c.Rolled) != 4 || c.editionAt(forever) != 6 {
 		c.fail("P67: the log was in edition %d at the last node's upgrade, and ends in %d", c.editionAt(c.Rolled), c.editionAt(forever))
 	}
 	for _, p := range c.Polls {

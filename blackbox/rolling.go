@@ -36,7 +36,7 @@ func (w *world) rollOut(rng *rand.Rand) {
 		n.busy.Store(false)
 		lock.Unlock()
 	}
-	w.awaitEdition("P67", 5)
+	w.awaitEdition("P67", 6)
 	w.awaitOperatorsEdition()
 }
 

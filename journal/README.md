@@ -33,6 +33,7 @@ before this repository and is not in it.
 | [edition-3](edition-3.md) | ballots in keepers' boxes, the seal by beats, and rolls on the ledger |
 | [edition-4](edition-4.md) | a seal that waits in doubt, counts only served time, and is clean only on evidence |
 | [edition-5](edition-5.md) | its formats, with the options that were rejected, and how it is kept off |
+| [edition-6](edition-6.md) | what it changes, and the options that were rejected |
 | [elections](elections.md) | contests, and formats for an election, its languages, skips, pictures and paper |
 | [work-at-the-boxes](work-at-the-boxes.md) | how dealings and shares reach the ledger through a box, and why the first build collapsed under overload |
 | [the-cost-of-a-close](the-cost-of-a-close.md) | the messages that a close can do without, the line's places, and what stands between it and its limit |

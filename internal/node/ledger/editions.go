@@ -26,11 +26,17 @@ type upgrader struct {
 	behindLogs, waitLogs rate.Sometimes
 	// boxesRun is the last edition for which the keeper's boxes are not awaited.
 	boxesRun atomic.Uint32
-	// unreached has the shards that could not do the work of edition 5 for this replica. It is nil until they have been asked.
-	unreached atomic.Pointer[[]uint32]
+	// unreached is nil until the shards have been asked.
+	unreached atomic.Pointer[unreachedShards]
 
 	mu      sync.Mutex
 	reports *edition.Reports
+}
+
+// unreachedShards are those that could not do the work of an edition for this replica.
+type unreachedShards struct {
+	edition uint32
+	shards  []uint32
 }
 
 func newUpgrader(n *node) *upgrader {
@@ -85,12 +91,7 @@ func (u *upgrader) run(ctx context.Context) {
 			u.waitLogs.Do(func() { u.log.Info("waiting for this keeper's ballot boxes to be upgraded", "edition", inForce+1) })
 			return
 		}
-		if unreached := u.unreached.Load(); inForce+1 == genesis.FifthEdition && (unreached == nil || len(*unreached) > 0) {
-			if unreached != nil {
-				u.waitLogs.Do(func() {
-					u.log.Info("waiting to reach a quorum of upgraded ballot boxes", "edition", inForce+1, "shards", *unreached)
-				})
-			}
+		if inForce+1 >= genesis.FifthEdition && u.awaitsShards(inForce+1) {
 			return
 		}
 		// Edition 3 may follow either of those before it.
@@ -131,16 +132,31 @@ func (u *upgrader) mindBoxes(ctx context.Context) {
 	})
 }
 
+// awaitsShards reports whether a shard in use is not known to have Q boxes that can run an edition.
+func (u *upgrader) awaitsShards(number uint32) bool {
+	unreached := u.unreached.Load()
+	if unreached == nil || unreached.edition != number {
+		return true
+	}
+	if len(unreached.shards) > 0 {
+		u.waitLogs.Do(func() {
+			u.log.Info("waiting to reach a quorum of upgraded ballot boxes", "edition", number, "shards", unreached.shards)
+		})
+	}
+	return len(unreached.shards) > 0
+}
+
 // mindShards keeps unreached up to date. From edition 5 a poll gets no key and no result without Q boxes of its shard,
 // and older operators have no way to those but through a replica.
 func (u *upgrader) mindShards(ctx context.Context) {
 	every(ctx, edition.TellEvery, func() {
-		if next := u.state.Summary().Edition + 1; next != genesis.FifthEdition || next > rules.LatestEdition {
+		next := u.state.Summary().Edition + 1
+		if next < genesis.FifthEdition || next > rules.LatestEdition {
 			return
 		}
 		ctx, cancel := context.WithTimeout(ctx, touchTimeout)
 		defer cancel()
-		u.unreached.Store(new(u.shards.Unreached(ctx, u.state.Hub().Shards(), genesis.FifthEdition)))
+		u.unreached.Store(&unreachedShards{next, u.shards.Unreached(ctx, u.state.Hub().Shards(), next)})
 	})
 }
 

@@ -19,6 +19,9 @@ const ServiceEdition = 4
 // FifthEdition is that of version 4, in which dealings and shares go to boxes too.
 const FifthEdition = 5
 
+// SixthEdition is that of version 4.1. journal/edition-6.md lists what it changes.
+const SixthEdition = 6
+
 // ShardCapacity is the ballots a second that one shard has been shown to serve, with a keeper down. Edition 4's rules depend on it.
 const ShardCapacity = 5000
 

@@ -327,7 +327,9 @@ func FuzzCommandAtASealOfTheLatestEdition(f *testing.F) { fuzzAtASeal(f, rules.L
 func fuzzAtASeal(f *testing.F, edition uint32) {
 	atTheClose := func(t failer) *world {
 		c := newClosing(t, time.Hour)
-		c.must(beginEdition(edition))
+		for next := uint32(rules.FourthEdition); next <= edition; next++ {
+			c.must(beginEdition(next))
+		}
 		c.outageUntil(-1)
 		c.awaits("a", 1)
 		c.until(1, "a", "b")

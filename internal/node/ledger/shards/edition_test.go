@@ -35,7 +35,7 @@ func beginEditionFive(t *testing.T, n *bubble.Network) {
 	}
 	n.Boxes[4].Start()
 	n.Await(func(ctx context.Context) error {
-		if status, err := n.Ledger.Status(ctx); status.GetEdition() != genesis.FifthEdition || status.FifthEditionLeaf == 0 {
+		if status, err := n.Ledger.Status(ctx); status.GetEdition() < genesis.FifthEdition || status.FifthEditionLeaf == 0 {
 			return errors.Join(errors.New("edition 5 has not begun"), err)
 		}
 		return nil
