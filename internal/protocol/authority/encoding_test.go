@@ -39,6 +39,28 @@ func TestEveryKindOfCommandKeepsItsEncoding(t *testing.T) {
 	}
 }
 
+// Replicas of version 4.0 read every command in the long way.
+func FuzzAnUnpaddedCommandReadsTheSameInEitherWay(f *testing.F) {
+	kinds := new(rulespb.Command).ProtoReflect().Descriptor().Fields()
+	for i := range kinds.Len() {
+		example := new(rulespb.Command)
+		fill(example.ProtoReflect(), kinds.Get(i))
+		data, _ := proto.Marshal(example)
+		f.Add(data)
+		f.Add(append(data, data...))
+		f.Add(append(data, 0xf8, 0x07, 1))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		short, long := readUnpadded(data), readCommand(data)
+		if long != nil && isPadded(long, data) {
+			long = nil
+		}
+		if !proto.Equal(short, long) {
+			t.Errorf("the short way gives %v, and the long way %v", short, long)
+		}
+	})
+}
+
 // fill sets a field, and every field within it. A list has two entries.
 func fill(m protoreflect.Message, field protoreflect.FieldDescriptor) {
 	if !field.IsList() {
