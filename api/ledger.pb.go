@@ -1723,9 +1723,11 @@ type WatchJobsRequest struct {
 	// Its responses then have no jobs, totals or revisions. It is not for a watch by operator.
 	OrNews bool `protobuf:"varint,400,opt,name=or_news,json=orNews,proto3" json:"or_news,omitempty"`
 	// With or_news: the last response's next, if there was one.
-	NewsFrom      uint64 `protobuf:"varint,401,opt,name=news_from,json=newsFrom,proto3" json:"news_from,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NewsFrom uint64 `protobuf:"varint,401,opt,name=news_from,json=newsFrom,proto3" json:"news_from,omitempty"`
+	// With only_when_needed: the operator hears of totals and ends from boxes whenever a response has left_to_boxes.
+	ListensAtBoxes bool `protobuf:"varint,20,opt,name=listens_at_boxes,json=listensAtBoxes,proto3" json:"listens_at_boxes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WatchJobsRequest) Reset() {
@@ -1856,6 +1858,13 @@ func (x *WatchJobsRequest) GetNewsFrom() uint64 {
 	return 0
 }
 
+func (x *WatchJobsRequest) GetListensAtBoxes() bool {
+	if x != nil {
+		return x.ListensAtBoxes
+	}
+	return false
+}
+
 // A WatchPart is the jobs of one revision, up to an id. One entry can end thousands.
 type WatchPart struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1936,7 +1945,10 @@ type WatchJobsResponse struct {
 	// What has been sent of the next revision, while the stream is bringing the jobs that it begins with.
 	Part *WatchPart `protobuf:"bytes,9,opt,name=part,proto3" json:"part,omitempty"`
 	// For or_news. If one response of a stream has it, all do.
-	News          *LogNews `protobuf:"bytes,400,opt,name=news,proto3" json:"news,omitempty"`
+	News *LogNews `protobuf:"bytes,400,opt,name=news,proto3" json:"news,omitempty"`
+	// Set in a rush, if the request has listens_at_boxes: see MemberService. News of a total may then wait for up
+	// to 2 s, even for a member that is needed. What was kept back, and all that follows it, has no proof or total.
+	LeftToBoxes   bool `protobuf:"varint,20,opt,name=left_to_boxes,json=leftToBoxes,proto3" json:"left_to_boxes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2039,6 +2051,13 @@ func (x *WatchJobsResponse) GetNews() *LogNews {
 		return x.News
 	}
 	return nil
+}
+
+func (x *WatchJobsResponse) GetLeftToBoxes() bool {
+	if x != nil {
+		return x.LeftToBoxes
+	}
+	return false
 }
 
 type AwaitNeedRequest struct {
@@ -3442,7 +3461,7 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x10ListJobsResponse\x12'\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x13.quorumglass.v1.JobR\x04jobs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12*\n" +
-	"\x11complete_since_ms\x18\x03 \x01(\x03R\x0fcompleteSinceMs\"\xdf\x03\n" +
+	"\x11complete_since_ms\x18\x03 \x01(\x03R\x0fcompleteSinceMs\"\x89\x04\n" +
 	"\x10WatchJobsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\fR\boperator\x12%\n" +
@@ -3461,11 +3480,12 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x10only_when_needed\x18\v \x01(\bR\x0eonlyWhenNeeded\x12#\n" +
 	"\rproved_leaves\x18\f \x03(\x04R\fprovedLeaves\x12\x18\n" +
 	"\aor_news\x18\x90\x03 \x01(\bR\x06orNews\x12\x1c\n" +
-	"\tnews_from\x18\x91\x03 \x01(\x04R\bnewsFrom\"[\n" +
+	"\tnews_from\x18\x91\x03 \x01(\x04R\bnewsFrom\x12(\n" +
+	"\x10listens_at_boxes\x18\x14 \x01(\bR\x0elistensAtBoxes\"[\n" +
 	"\tWatchPart\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12\x19\n" +
-	"\bbegan_at\x18\x03 \x01(\x04R\abeganAt\"\xf1\x03\n" +
+	"\bbegan_at\x18\x03 \x01(\x04R\abeganAt\"\x95\x04\n" +
 	"\x11WatchJobsResponse\x12B\n" +
 	"\aupdates\x18\x01 \x03(\v2(.quorumglass.v1.WatchJobsResponse.UpdateR\aupdates\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x16\n" +
@@ -3476,7 +3496,8 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x04rush\x18\a \x01(\bR\x04rush\x12\x1c\n" +
 	"\taddresses\x18\b \x03(\tR\taddresses\x12-\n" +
 	"\x04part\x18\t \x01(\v2\x19.quorumglass.v1.WatchPartR\x04part\x12,\n" +
-	"\x04news\x18\x90\x03 \x01(\v2\x17.quorumglass.v1.LogNewsR\x04news\x1au\n" +
+	"\x04news\x18\x90\x03 \x01(\v2\x17.quorumglass.v1.LogNewsR\x04news\x12\"\n" +
+	"\rleft_to_boxes\x18\x14 \x01(\bR\vleftToBoxes\x1au\n" +
 	"\x06Update\x12%\n" +
 	"\x03job\x18\x01 \x01(\v2\x13.quorumglass.v1.JobR\x03job\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\fR\x05total\x12.\n" +

@@ -78,7 +78,123 @@ func (x CarryResponse_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CarryResponse_Step.Descriptor instead.
 func (CarryResponse_Step) EnumDescriptor() ([]byte, []int) {
-	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{3, 0}
+	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{5, 0}
+}
+
+type FollowCloseRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	// The index of the last milestone that the member has.
+	AfterLeaf uint64 `protobuf:"varint,2,opt,name=after_leaf,json=afterLeaf,proto3" json:"after_leaf,omitempty"`
+	// Attach the total to its milestone, unless the job has ended.
+	WithTotal     bool `protobuf:"varint,3,opt,name=with_total,json=withTotal,proto3" json:"with_total,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowCloseRequest) Reset() {
+	*x = FollowCloseRequest{}
+	mi := &file_quorumglass_v1_work_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowCloseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowCloseRequest) ProtoMessage() {}
+
+func (x *FollowCloseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_work_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowCloseRequest.ProtoReflect.Descriptor instead.
+func (*FollowCloseRequest) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *FollowCloseRequest) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *FollowCloseRequest) GetAfterLeaf() uint64 {
+	if x != nil {
+		return x.AfterLeaf
+	}
+	return 0
+}
+
+func (x *FollowCloseRequest) GetWithTotal() bool {
+	if x != nil {
+		return x.WithTotal
+	}
+	return false
+}
+
+type FollowCloseResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The next milestones from the seal on, in order. Each proof has a checkpoint of its own.
+	Proofs []*LogProof `protobuf:"bytes,1,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	// It may be left out if the box cannot get it soon.
+	Total         []byte `protobuf:"bytes,2,opt,name=total,proto3" json:"total,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowCloseResponse) Reset() {
+	*x = FollowCloseResponse{}
+	mi := &file_quorumglass_v1_work_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowCloseResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowCloseResponse) ProtoMessage() {}
+
+func (x *FollowCloseResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_work_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowCloseResponse.ProtoReflect.Descriptor instead.
+func (*FollowCloseResponse) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FollowCloseResponse) GetProofs() []*LogProof {
+	if x != nil {
+		return x.Proofs
+	}
+	return nil
+}
+
+func (x *FollowCloseResponse) GetTotal() []byte {
+	if x != nil {
+		return x.Total
+	}
+	return nil
 }
 
 // Work asks the ledger to take some pieces, of any of one shard's jobs. With none, it shows only that the shard serves.
@@ -97,7 +213,7 @@ type Work struct {
 
 func (x *Work) Reset() {
 	*x = Work{}
-	mi := &file_quorumglass_v1_work_proto_msgTypes[0]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -109,7 +225,7 @@ func (x *Work) String() string {
 func (*Work) ProtoMessage() {}
 
 func (x *Work) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_work_proto_msgTypes[0]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -122,7 +238,7 @@ func (x *Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Work.ProtoReflect.Descriptor instead.
 func (*Work) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{0}
+	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Work) GetShard() uint32 {
@@ -169,7 +285,7 @@ type WorkWord struct {
 
 func (x *WorkWord) Reset() {
 	*x = WorkWord{}
-	mi := &file_quorumglass_v1_work_proto_msgTypes[1]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -181,7 +297,7 @@ func (x *WorkWord) String() string {
 func (*WorkWord) ProtoMessage() {}
 
 func (x *WorkWord) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_work_proto_msgTypes[1]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -194,7 +310,7 @@ func (x *WorkWord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkWord.ProtoReflect.Descriptor instead.
 func (*WorkWord) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{1}
+	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WorkWord) GetKeeper() uint32 {
@@ -239,7 +355,7 @@ type CarryRequest struct {
 
 func (x *CarryRequest) Reset() {
 	*x = CarryRequest{}
-	mi := &file_quorumglass_v1_work_proto_msgTypes[2]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -251,7 +367,7 @@ func (x *CarryRequest) String() string {
 func (*CarryRequest) ProtoMessage() {}
 
 func (x *CarryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_work_proto_msgTypes[2]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -264,7 +380,7 @@ func (x *CarryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CarryRequest.ProtoReflect.Descriptor instead.
 func (*CarryRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{2}
+	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CarryRequest) GetShard() uint32 {
@@ -307,7 +423,7 @@ type CarryResponse struct {
 
 func (x *CarryResponse) Reset() {
 	*x = CarryResponse{}
-	mi := &file_quorumglass_v1_work_proto_msgTypes[3]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +435,7 @@ func (x *CarryResponse) String() string {
 func (*CarryResponse) ProtoMessage() {}
 
 func (x *CarryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_work_proto_msgTypes[3]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +448,7 @@ func (x *CarryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CarryResponse.ProtoReflect.Descriptor instead.
 func (*CarryResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{3}
+	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CarryResponse) GetStep() CarryResponse_Step {
@@ -359,7 +475,7 @@ type CombineRequest struct {
 
 func (x *CombineRequest) Reset() {
 	*x = CombineRequest{}
-	mi := &file_quorumglass_v1_work_proto_msgTypes[4]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +487,7 @@ func (x *CombineRequest) String() string {
 func (*CombineRequest) ProtoMessage() {}
 
 func (x *CombineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_work_proto_msgTypes[4]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +500,7 @@ func (x *CombineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CombineRequest.ProtoReflect.Descriptor instead.
 func (*CombineRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{4}
+	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CombineRequest) GetWrite() *SignedWrite {
@@ -402,7 +518,7 @@ type CombineResponse struct {
 
 func (x *CombineResponse) Reset() {
 	*x = CombineResponse{}
-	mi := &file_quorumglass_v1_work_proto_msgTypes[5]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +530,7 @@ func (x *CombineResponse) String() string {
 func (*CombineResponse) ProtoMessage() {}
 
 func (x *CombineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_work_proto_msgTypes[5]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +543,7 @@ func (x *CombineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CombineResponse.ProtoReflect.Descriptor instead.
 func (*CombineResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{5}
+	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{7}
 }
 
 type StoreWorkRequest struct {
@@ -441,7 +557,7 @@ type StoreWorkRequest struct {
 
 func (x *StoreWorkRequest) Reset() {
 	*x = StoreWorkRequest{}
-	mi := &file_quorumglass_v1_work_proto_msgTypes[6]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +569,7 @@ func (x *StoreWorkRequest) String() string {
 func (*StoreWorkRequest) ProtoMessage() {}
 
 func (x *StoreWorkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_work_proto_msgTypes[6]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +582,7 @@ func (x *StoreWorkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreWorkRequest.ProtoReflect.Descriptor instead.
 func (*StoreWorkRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{6}
+	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoreWorkRequest) GetShard() uint32 {
@@ -495,7 +611,7 @@ type StoreWorkResponse struct {
 
 func (x *StoreWorkResponse) Reset() {
 	*x = StoreWorkResponse{}
-	mi := &file_quorumglass_v1_work_proto_msgTypes[7]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +623,7 @@ func (x *StoreWorkResponse) String() string {
 func (*StoreWorkResponse) ProtoMessage() {}
 
 func (x *StoreWorkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_work_proto_msgTypes[7]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +636,7 @@ func (x *StoreWorkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreWorkResponse.ProtoReflect.Descriptor instead.
 func (*StoreWorkResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{7}
+	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoreWorkResponse) GetWord() *WorkWord {
@@ -551,7 +667,7 @@ type ReadWorkRequest struct {
 
 func (x *ReadWorkRequest) Reset() {
 	*x = ReadWorkRequest{}
-	mi := &file_quorumglass_v1_work_proto_msgTypes[8]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +679,7 @@ func (x *ReadWorkRequest) String() string {
 func (*ReadWorkRequest) ProtoMessage() {}
 
 func (x *ReadWorkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_work_proto_msgTypes[8]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +692,7 @@ func (x *ReadWorkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadWorkRequest.ProtoReflect.Descriptor instead.
 func (*ReadWorkRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{8}
+	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadWorkRequest) GetWhat() isReadWorkRequest_What {
@@ -651,7 +767,7 @@ type ReadWorkResponse struct {
 
 func (x *ReadWorkResponse) Reset() {
 	*x = ReadWorkResponse{}
-	mi := &file_quorumglass_v1_work_proto_msgTypes[9]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +779,7 @@ func (x *ReadWorkResponse) String() string {
 func (*ReadWorkResponse) ProtoMessage() {}
 
 func (x *ReadWorkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_work_proto_msgTypes[9]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +792,7 @@ func (x *ReadWorkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadWorkResponse.ProtoReflect.Descriptor instead.
 func (*ReadWorkResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{9}
+	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadWorkResponse) GetWhat() isReadWorkResponse_What {
@@ -746,7 +862,7 @@ type SubmitWorkRequest struct {
 
 func (x *SubmitWorkRequest) Reset() {
 	*x = SubmitWorkRequest{}
-	mi := &file_quorumglass_v1_work_proto_msgTypes[10]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +874,7 @@ func (x *SubmitWorkRequest) String() string {
 func (*SubmitWorkRequest) ProtoMessage() {}
 
 func (x *SubmitWorkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_work_proto_msgTypes[10]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +887,7 @@ func (x *SubmitWorkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitWorkRequest.ProtoReflect.Descriptor instead.
 func (*SubmitWorkRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{10}
+	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SubmitWorkRequest) GetWork() *Work {
@@ -799,7 +915,7 @@ type SubmitWorkResponse struct {
 
 func (x *SubmitWorkResponse) Reset() {
 	*x = SubmitWorkResponse{}
-	mi := &file_quorumglass_v1_work_proto_msgTypes[11]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +927,7 @@ func (x *SubmitWorkResponse) String() string {
 func (*SubmitWorkResponse) ProtoMessage() {}
 
 func (x *SubmitWorkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_work_proto_msgTypes[11]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +940,7 @@ func (x *SubmitWorkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitWorkResponse.ProtoReflect.Descriptor instead.
 func (*SubmitWorkResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{11}
+	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SubmitWorkResponse) GetVerdicts() []Reason {
@@ -844,7 +960,7 @@ type SubmitTotalsRequest struct {
 
 func (x *SubmitTotalsRequest) Reset() {
 	*x = SubmitTotalsRequest{}
-	mi := &file_quorumglass_v1_work_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +972,7 @@ func (x *SubmitTotalsRequest) String() string {
 func (*SubmitTotalsRequest) ProtoMessage() {}
 
 func (x *SubmitTotalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_work_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +985,7 @@ func (x *SubmitTotalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitTotalsRequest.ProtoReflect.Descriptor instead.
 func (*SubmitTotalsRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{12}
+	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SubmitTotalsRequest) GetTotals() []*SubmitTotalRequest {
@@ -893,7 +1009,7 @@ type SubmitTotalsResponse struct {
 
 func (x *SubmitTotalsResponse) Reset() {
 	*x = SubmitTotalsResponse{}
-	mi := &file_quorumglass_v1_work_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +1021,7 @@ func (x *SubmitTotalsResponse) String() string {
 func (*SubmitTotalsResponse) ProtoMessage() {}
 
 func (x *SubmitTotalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_work_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1034,7 @@ func (x *SubmitTotalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitTotalsResponse.ProtoReflect.Descriptor instead.
 func (*SubmitTotalsResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{13}
+	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SubmitTotalsResponse) GetTaken() []bool {
@@ -953,7 +1069,7 @@ type AwaitSharesRequest struct {
 
 func (x *AwaitSharesRequest) Reset() {
 	*x = AwaitSharesRequest{}
-	mi := &file_quorumglass_v1_work_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1081,7 @@ func (x *AwaitSharesRequest) String() string {
 func (*AwaitSharesRequest) ProtoMessage() {}
 
 func (x *AwaitSharesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_work_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1094,7 @@ func (x *AwaitSharesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitSharesRequest.ProtoReflect.Descriptor instead.
 func (*AwaitSharesRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{14}
+	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AwaitSharesRequest) GetJob() uint64 {
@@ -1007,7 +1123,7 @@ type AwaitSharesResponse struct {
 
 func (x *AwaitSharesResponse) Reset() {
 	*x = AwaitSharesResponse{}
-	mi := &file_quorumglass_v1_work_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1135,7 @@ func (x *AwaitSharesResponse) String() string {
 func (*AwaitSharesResponse) ProtoMessage() {}
 
 func (x *AwaitSharesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_work_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1148,7 @@ func (x *AwaitSharesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitSharesResponse.ProtoReflect.Descriptor instead.
 func (*AwaitSharesResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{15}
+	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AwaitSharesResponse) GetShares() []*Share {
@@ -1065,7 +1181,7 @@ type Work_Piece struct {
 
 func (x *Work_Piece) Reset() {
 	*x = Work_Piece{}
-	mi := &file_quorumglass_v1_work_proto_msgTypes[16]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1193,7 @@ func (x *Work_Piece) String() string {
 func (*Work_Piece) ProtoMessage() {}
 
 func (x *Work_Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_work_proto_msgTypes[16]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1206,7 @@ func (x *Work_Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Work_Piece.ProtoReflect.Descriptor instead.
 func (*Work_Piece) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{0, 0}
+	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{2, 0}
 }
 
 func (x *Work_Piece) GetWrite() *SignedWrite {
@@ -1132,7 +1248,7 @@ type StoreWorkRequest_Piece struct {
 
 func (x *StoreWorkRequest_Piece) Reset() {
 	*x = StoreWorkRequest_Piece{}
-	mi := &file_quorumglass_v1_work_proto_msgTypes[17]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1260,7 @@ func (x *StoreWorkRequest_Piece) String() string {
 func (*StoreWorkRequest_Piece) ProtoMessage() {}
 
 func (x *StoreWorkRequest_Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_work_proto_msgTypes[17]
+	mi := &file_quorumglass_v1_work_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1273,7 @@ func (x *StoreWorkRequest_Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreWorkRequest_Piece.ProtoReflect.Descriptor instead.
 func (*StoreWorkRequest_Piece) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{6, 0}
+	return file_quorumglass_v1_work_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *StoreWorkRequest_Piece) GetWrite() *SignedWrite {
@@ -1178,7 +1294,16 @@ var File_quorumglass_v1_work_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_work_proto_rawDesc = "" +
 	"\n" +
-	"\x19quorumglass/v1/work.proto\x12\x0equorumglass.v1\x1a\x1bquorumglass/v1/intake.proto\x1a\x1bquorumglass/v1/ledger.proto\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x1bquorumglass/v1/writes.proto\"\xd2\x02\n" +
+	"\x19quorumglass/v1/work.proto\x12\x0equorumglass.v1\x1a\x1bquorumglass/v1/intake.proto\x1a\x1bquorumglass/v1/ledger.proto\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x1bquorumglass/v1/writes.proto\"d\n" +
+	"\x12FollowCloseRequest\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1d\n" +
+	"\n" +
+	"after_leaf\x18\x02 \x01(\x04R\tafterLeaf\x12\x1d\n" +
+	"\n" +
+	"with_total\x18\x03 \x01(\bR\twithTotal\"]\n" +
+	"\x13FollowCloseResponse\x120\n" +
+	"\x06proofs\x18\x01 \x03(\v2\x18.quorumglass.v1.LogProofR\x06proofs\x12\x14\n" +
+	"\x05total\x18\x02 \x01(\fR\x05total\"\xd2\x02\n" +
 	"\x04Work\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x122\n" +
 	"\x06pieces\x18\x02 \x03(\v2\x1a.quorumglass.v1.Work.PieceR\x06pieces\x12.\n" +
@@ -1266,7 +1391,9 @@ const file_quorumglass_v1_work_proto_rawDesc = "" +
 	"SubmitWork\x12!.quorumglass.v1.SubmitWorkRequest\x1a\".quorumglass.v1.SubmitWorkResponse\x12Y\n" +
 	"\fSubmitTotals\x12#.quorumglass.v1.SubmitTotalsRequest\x1a$.quorumglass.v1.SubmitTotalsResponse2k\n" +
 	"\fShareService\x12[\n" +
-	"\vAwaitShares\x12\".quorumglass.v1.AwaitSharesRequest\x1a#.quorumglass.v1.AwaitSharesResponse\"\x03\x90\x02\x01B(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
+	"\vAwaitShares\x12\".quorumglass.v1.AwaitSharesRequest\x1a#.quorumglass.v1.AwaitSharesResponse\"\x03\x90\x02\x012i\n" +
+	"\rMemberService\x12X\n" +
+	"\vFollowClose\x12\".quorumglass.v1.FollowCloseRequest\x1a#.quorumglass.v1.FollowCloseResponse0\x01B(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
 
 var (
 	file_quorumglass_v1_work_proto_rawDescOnce sync.Once
@@ -1281,77 +1408,83 @@ func file_quorumglass_v1_work_proto_rawDescGZIP() []byte {
 }
 
 var file_quorumglass_v1_work_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quorumglass_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_quorumglass_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_quorumglass_v1_work_proto_goTypes = []any{
 	(CarryResponse_Step)(0),        // 0: quorumglass.v1.CarryResponse.Step
-	(*Work)(nil),                   // 1: quorumglass.v1.Work
-	(*WorkWord)(nil),               // 2: quorumglass.v1.WorkWord
-	(*CarryRequest)(nil),           // 3: quorumglass.v1.CarryRequest
-	(*CarryResponse)(nil),          // 4: quorumglass.v1.CarryResponse
-	(*CombineRequest)(nil),         // 5: quorumglass.v1.CombineRequest
-	(*CombineResponse)(nil),        // 6: quorumglass.v1.CombineResponse
-	(*StoreWorkRequest)(nil),       // 7: quorumglass.v1.StoreWorkRequest
-	(*StoreWorkResponse)(nil),      // 8: quorumglass.v1.StoreWorkResponse
-	(*ReadWorkRequest)(nil),        // 9: quorumglass.v1.ReadWorkRequest
-	(*ReadWorkResponse)(nil),       // 10: quorumglass.v1.ReadWorkResponse
-	(*SubmitWorkRequest)(nil),      // 11: quorumglass.v1.SubmitWorkRequest
-	(*SubmitWorkResponse)(nil),     // 12: quorumglass.v1.SubmitWorkResponse
-	(*SubmitTotalsRequest)(nil),    // 13: quorumglass.v1.SubmitTotalsRequest
-	(*SubmitTotalsResponse)(nil),   // 14: quorumglass.v1.SubmitTotalsResponse
-	(*AwaitSharesRequest)(nil),     // 15: quorumglass.v1.AwaitSharesRequest
-	(*AwaitSharesResponse)(nil),    // 16: quorumglass.v1.AwaitSharesResponse
-	(*Work_Piece)(nil),             // 17: quorumglass.v1.Work.Piece
-	(*StoreWorkRequest_Piece)(nil), // 18: quorumglass.v1.StoreWorkRequest.Piece
-	(*SignedWrite)(nil),            // 19: quorumglass.v1.SignedWrite
-	(*Share)(nil),                  // 20: quorumglass.v1.Share
-	(Reason)(0),                    // 21: quorumglass.v1.Reason
-	(*GetBlobsRequest)(nil),        // 22: quorumglass.v1.GetBlobsRequest
-	(*GetSlicesRequest)(nil),       // 23: quorumglass.v1.GetSlicesRequest
-	(*GetBlobsResponse)(nil),       // 24: quorumglass.v1.GetBlobsResponse
-	(*GetSlicesResponse)(nil),      // 25: quorumglass.v1.GetSlicesResponse
-	(*SubmitTotalRequest)(nil),     // 26: quorumglass.v1.SubmitTotalRequest
+	(*FollowCloseRequest)(nil),     // 1: quorumglass.v1.FollowCloseRequest
+	(*FollowCloseResponse)(nil),    // 2: quorumglass.v1.FollowCloseResponse
+	(*Work)(nil),                   // 3: quorumglass.v1.Work
+	(*WorkWord)(nil),               // 4: quorumglass.v1.WorkWord
+	(*CarryRequest)(nil),           // 5: quorumglass.v1.CarryRequest
+	(*CarryResponse)(nil),          // 6: quorumglass.v1.CarryResponse
+	(*CombineRequest)(nil),         // 7: quorumglass.v1.CombineRequest
+	(*CombineResponse)(nil),        // 8: quorumglass.v1.CombineResponse
+	(*StoreWorkRequest)(nil),       // 9: quorumglass.v1.StoreWorkRequest
+	(*StoreWorkResponse)(nil),      // 10: quorumglass.v1.StoreWorkResponse
+	(*ReadWorkRequest)(nil),        // 11: quorumglass.v1.ReadWorkRequest
+	(*ReadWorkResponse)(nil),       // 12: quorumglass.v1.ReadWorkResponse
+	(*SubmitWorkRequest)(nil),      // 13: quorumglass.v1.SubmitWorkRequest
+	(*SubmitWorkResponse)(nil),     // 14: quorumglass.v1.SubmitWorkResponse
+	(*SubmitTotalsRequest)(nil),    // 15: quorumglass.v1.SubmitTotalsRequest
+	(*SubmitTotalsResponse)(nil),   // 16: quorumglass.v1.SubmitTotalsResponse
+	(*AwaitSharesRequest)(nil),     // 17: quorumglass.v1.AwaitSharesRequest
+	(*AwaitSharesResponse)(nil),    // 18: quorumglass.v1.AwaitSharesResponse
+	(*Work_Piece)(nil),             // 19: quorumglass.v1.Work.Piece
+	(*StoreWorkRequest_Piece)(nil), // 20: quorumglass.v1.StoreWorkRequest.Piece
+	(*LogProof)(nil),               // 21: quorumglass.v1.LogProof
+	(*SignedWrite)(nil),            // 22: quorumglass.v1.SignedWrite
+	(*Share)(nil),                  // 23: quorumglass.v1.Share
+	(Reason)(0),                    // 24: quorumglass.v1.Reason
+	(*GetBlobsRequest)(nil),        // 25: quorumglass.v1.GetBlobsRequest
+	(*GetSlicesRequest)(nil),       // 26: quorumglass.v1.GetSlicesRequest
+	(*GetBlobsResponse)(nil),       // 27: quorumglass.v1.GetBlobsResponse
+	(*GetSlicesResponse)(nil),      // 28: quorumglass.v1.GetSlicesResponse
+	(*SubmitTotalRequest)(nil),     // 29: quorumglass.v1.SubmitTotalRequest
 }
 var file_quorumglass_v1_work_proto_depIdxs = []int32{
-	17, // 0: quorumglass.v1.Work.pieces:type_name -> quorumglass.v1.Work.Piece
-	2,  // 1: quorumglass.v1.Work.words:type_name -> quorumglass.v1.WorkWord
-	19, // 2: quorumglass.v1.Work.publishes:type_name -> quorumglass.v1.SignedWrite
-	19, // 3: quorumglass.v1.CarryRequest.write:type_name -> quorumglass.v1.SignedWrite
-	0,  // 4: quorumglass.v1.CarryResponse.step:type_name -> quorumglass.v1.CarryResponse.Step
-	20, // 5: quorumglass.v1.CarryResponse.shares:type_name -> quorumglass.v1.Share
-	19, // 6: quorumglass.v1.CombineRequest.write:type_name -> quorumglass.v1.SignedWrite
-	18, // 7: quorumglass.v1.StoreWorkRequest.pieces:type_name -> quorumglass.v1.StoreWorkRequest.Piece
-	2,  // 8: quorumglass.v1.StoreWorkResponse.word:type_name -> quorumglass.v1.WorkWord
-	21, // 9: quorumglass.v1.StoreWorkResponse.verdicts:type_name -> quorumglass.v1.Reason
-	22, // 10: quorumglass.v1.ReadWorkRequest.blobs:type_name -> quorumglass.v1.GetBlobsRequest
-	23, // 11: quorumglass.v1.ReadWorkRequest.slices:type_name -> quorumglass.v1.GetSlicesRequest
-	24, // 12: quorumglass.v1.ReadWorkResponse.blobs:type_name -> quorumglass.v1.GetBlobsResponse
-	25, // 13: quorumglass.v1.ReadWorkResponse.slices:type_name -> quorumglass.v1.GetSlicesResponse
-	1,  // 14: quorumglass.v1.SubmitWorkRequest.work:type_name -> quorumglass.v1.Work
-	21, // 15: quorumglass.v1.SubmitWorkResponse.verdicts:type_name -> quorumglass.v1.Reason
-	26, // 16: quorumglass.v1.SubmitTotalsRequest.totals:type_name -> quorumglass.v1.SubmitTotalRequest
-	21, // 17: quorumglass.v1.SubmitTotalsResponse.verdicts:type_name -> quorumglass.v1.Reason
-	20, // 18: quorumglass.v1.AwaitSharesResponse.shares:type_name -> quorumglass.v1.Share
-	19, // 19: quorumglass.v1.Work.Piece.write:type_name -> quorumglass.v1.SignedWrite
-	19, // 20: quorumglass.v1.StoreWorkRequest.Piece.write:type_name -> quorumglass.v1.SignedWrite
-	3,  // 21: quorumglass.v1.WorkService.Carry:input_type -> quorumglass.v1.CarryRequest
-	5,  // 22: quorumglass.v1.WorkService.Combine:input_type -> quorumglass.v1.CombineRequest
-	7,  // 23: quorumglass.v1.WorkService.StoreWork:input_type -> quorumglass.v1.StoreWorkRequest
-	9,  // 24: quorumglass.v1.WorkService.ReadWork:input_type -> quorumglass.v1.ReadWorkRequest
-	11, // 25: quorumglass.v1.WorkIntakeService.SubmitWork:input_type -> quorumglass.v1.SubmitWorkRequest
-	13, // 26: quorumglass.v1.WorkIntakeService.SubmitTotals:input_type -> quorumglass.v1.SubmitTotalsRequest
-	15, // 27: quorumglass.v1.ShareService.AwaitShares:input_type -> quorumglass.v1.AwaitSharesRequest
-	4,  // 28: quorumglass.v1.WorkService.Carry:output_type -> quorumglass.v1.CarryResponse
-	6,  // 29: quorumglass.v1.WorkService.Combine:output_type -> quorumglass.v1.CombineResponse
-	8,  // 30: quorumglass.v1.WorkService.StoreWork:output_type -> quorumglass.v1.StoreWorkResponse
-	10, // 31: quorumglass.v1.WorkService.ReadWork:output_type -> quorumglass.v1.ReadWorkResponse
-	12, // 32: quorumglass.v1.WorkIntakeService.SubmitWork:output_type -> quorumglass.v1.SubmitWorkResponse
-	14, // 33: quorumglass.v1.WorkIntakeService.SubmitTotals:output_type -> quorumglass.v1.SubmitTotalsResponse
-	16, // 34: quorumglass.v1.ShareService.AwaitShares:output_type -> quorumglass.v1.AwaitSharesResponse
-	28, // [28:35] is the sub-list for method output_type
-	21, // [21:28] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	21, // 0: quorumglass.v1.FollowCloseResponse.proofs:type_name -> quorumglass.v1.LogProof
+	19, // 1: quorumglass.v1.Work.pieces:type_name -> quorumglass.v1.Work.Piece
+	4,  // 2: quorumglass.v1.Work.words:type_name -> quorumglass.v1.WorkWord
+	22, // 3: quorumglass.v1.Work.publishes:type_name -> quorumglass.v1.SignedWrite
+	22, // 4: quorumglass.v1.CarryRequest.write:type_name -> quorumglass.v1.SignedWrite
+	0,  // 5: quorumglass.v1.CarryResponse.step:type_name -> quorumglass.v1.CarryResponse.Step
+	23, // 6: quorumglass.v1.CarryResponse.shares:type_name -> quorumglass.v1.Share
+	22, // 7: quorumglass.v1.CombineRequest.write:type_name -> quorumglass.v1.SignedWrite
+	20, // 8: quorumglass.v1.StoreWorkRequest.pieces:type_name -> quorumglass.v1.StoreWorkRequest.Piece
+	4,  // 9: quorumglass.v1.StoreWorkResponse.word:type_name -> quorumglass.v1.WorkWord
+	24, // 10: quorumglass.v1.StoreWorkResponse.verdicts:type_name -> quorumglass.v1.Reason
+	25, // 11: quorumglass.v1.ReadWorkRequest.blobs:type_name -> quorumglass.v1.GetBlobsRequest
+	26, // 12: quorumglass.v1.ReadWorkRequest.slices:type_name -> quorumglass.v1.GetSlicesRequest
+	27, // 13: quorumglass.v1.ReadWorkResponse.blobs:type_name -> quorumglass.v1.GetBlobsResponse
+	28, // 14: quorumglass.v1.ReadWorkResponse.slices:type_name -> quorumglass.v1.GetSlicesResponse
+	3,  // 15: quorumglass.v1.SubmitWorkRequest.work:type_name -> quorumglass.v1.Work
+	24, // 16: quorumglass.v1.SubmitWorkResponse.verdicts:type_name -> quorumglass.v1.Reason
+	29, // 17: quorumglass.v1.SubmitTotalsRequest.totals:type_name -> quorumglass.v1.SubmitTotalRequest
+	24, // 18: quorumglass.v1.SubmitTotalsResponse.verdicts:type_name -> quorumglass.v1.Reason
+	23, // 19: quorumglass.v1.AwaitSharesResponse.shares:type_name -> quorumglass.v1.Share
+	22, // 20: quorumglass.v1.Work.Piece.write:type_name -> quorumglass.v1.SignedWrite
+	22, // 21: quorumglass.v1.StoreWorkRequest.Piece.write:type_name -> quorumglass.v1.SignedWrite
+	5,  // 22: quorumglass.v1.WorkService.Carry:input_type -> quorumglass.v1.CarryRequest
+	7,  // 23: quorumglass.v1.WorkService.Combine:input_type -> quorumglass.v1.CombineRequest
+	9,  // 24: quorumglass.v1.WorkService.StoreWork:input_type -> quorumglass.v1.StoreWorkRequest
+	11, // 25: quorumglass.v1.WorkService.ReadWork:input_type -> quorumglass.v1.ReadWorkRequest
+	13, // 26: quorumglass.v1.WorkIntakeService.SubmitWork:input_type -> quorumglass.v1.SubmitWorkRequest
+	15, // 27: quorumglass.v1.WorkIntakeService.SubmitTotals:input_type -> quorumglass.v1.SubmitTotalsRequest
+	17, // 28: quorumglass.v1.ShareService.AwaitShares:input_type -> quorumglass.v1.AwaitSharesRequest
+	1,  // 29: quorumglass.v1.MemberService.FollowClose:input_type -> quorumglass.v1.FollowCloseRequest
+	6,  // 30: quorumglass.v1.WorkService.Carry:output_type -> quorumglass.v1.CarryResponse
+	8,  // 31: quorumglass.v1.WorkService.Combine:output_type -> quorumglass.v1.CombineResponse
+	10, // 32: quorumglass.v1.WorkService.StoreWork:output_type -> quorumglass.v1.StoreWorkResponse
+	12, // 33: quorumglass.v1.WorkService.ReadWork:output_type -> quorumglass.v1.ReadWorkResponse
+	14, // 34: quorumglass.v1.WorkIntakeService.SubmitWork:output_type -> quorumglass.v1.SubmitWorkResponse
+	16, // 35: quorumglass.v1.WorkIntakeService.SubmitTotals:output_type -> quorumglass.v1.SubmitTotalsResponse
+	18, // 36: quorumglass.v1.ShareService.AwaitShares:output_type -> quorumglass.v1.AwaitSharesResponse
+	2,  // 37: quorumglass.v1.MemberService.FollowClose:output_type -> quorumglass.v1.FollowCloseResponse
+	30, // [30:38] is the sub-list for method output_type
+	22, // [22:30] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_work_proto_init() }
@@ -1364,12 +1497,12 @@ func file_quorumglass_v1_work_proto_init() {
 	file_quorumglass_v1_records_proto_init()
 	file_quorumglass_v1_refusal_proto_init()
 	file_quorumglass_v1_writes_proto_init()
-	file_quorumglass_v1_work_proto_msgTypes[8].OneofWrappers = []any{
+	file_quorumglass_v1_work_proto_msgTypes[10].OneofWrappers = []any{
 		(*ReadWorkRequest_Blobs)(nil),
 		(*ReadWorkRequest_Slices)(nil),
 		(*ReadWorkRequest_TotalOf)(nil),
 	}
-	file_quorumglass_v1_work_proto_msgTypes[9].OneofWrappers = []any{
+	file_quorumglass_v1_work_proto_msgTypes[11].OneofWrappers = []any{
 		(*ReadWorkResponse_Blobs)(nil),
 		(*ReadWorkResponse_Slices)(nil),
 		(*ReadWorkResponse_Total)(nil),
@@ -1380,9 +1513,9 @@ func file_quorumglass_v1_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_work_proto_rawDesc), len(file_quorumglass_v1_work_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
-			NumServices:   3,
+			NumServices:   4,
 		},
 		GoTypes:           file_quorumglass_v1_work_proto_goTypes,
 		DependencyIndexes: file_quorumglass_v1_work_proto_depIdxs,

@@ -27,6 +27,8 @@ const (
 	WorkIntakeServiceName = "quorumglass.v1.WorkIntakeService"
 	// ShareServiceName is the fully-qualified name of the ShareService service.
 	ShareServiceName = "quorumglass.v1.ShareService"
+	// MemberServiceName is the fully-qualified name of the MemberService service.
+	MemberServiceName = "quorumglass.v1.MemberService"
 )
 
 // These constants are the fully-qualified names of the RPCs defined in this package. They're
@@ -54,6 +56,9 @@ const (
 	// ShareServiceAwaitSharesProcedure is the fully-qualified name of the ShareService's AwaitShares
 	// RPC.
 	ShareServiceAwaitSharesProcedure = "/quorumglass.v1.ShareService/AwaitShares"
+	// MemberServiceFollowCloseProcedure is the fully-qualified name of the MemberService's FollowClose
+	// RPC.
+	MemberServiceFollowCloseProcedure = "/quorumglass.v1.MemberService/FollowClose"
 )
 
 // WorkServiceClient is a client for the quorumglass.v1.WorkService service.
@@ -414,4 +419,78 @@ type UnimplementedShareServiceHandler struct{}
 
 func (UnimplementedShareServiceHandler) AwaitShares(context.Context, *api.AwaitSharesRequest) (*api.AwaitSharesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.ShareService.AwaitShares is not implemented"))
+}
+
+// MemberServiceClient is a client for the quorumglass.v1.MemberService service.
+type MemberServiceClient interface {
+	// FollowClose speaks once a job has its total, and once it has ended, or only once if it has done both.
+	// A box forgets a job half a minute after its end.
+	FollowClose(context.Context, *api.FollowCloseRequest) (*connect.ServerStreamForClient[api.FollowCloseResponse], error)
+}
+
+// NewMemberServiceClient constructs a client for the quorumglass.v1.MemberService service. By
+// default, it uses the Connect protocol with the binary Protobuf Codec, asks for gzipped responses,
+// and sends uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the
+// connect.WithGRPC() or connect.WithGRPCWeb() options.
+//
+// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
+// http://api.acme.com or https://acme.com/grpc).
+func NewMemberServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) MemberServiceClient {
+	baseURL = strings.TrimRight(baseURL, "/")
+	memberServiceMethods := api.File_quorumglass_v1_work_proto.Services().ByName("MemberService").Methods()
+	return &memberServiceClient{
+		followClose: connect.NewClient[api.FollowCloseRequest, api.FollowCloseResponse](
+			httpClient,
+			baseURL+MemberServiceFollowCloseProcedure,
+			connect.WithSchema(memberServiceMethods.ByName("FollowClose")),
+			connect.WithClientOptions(opts...),
+		),
+	}
+}
+
+// memberServiceClient implements MemberServiceClient.
+type memberServiceClient struct {
+	followClose *connect.Client[api.FollowCloseRequest, api.FollowCloseResponse]
+}
+
+// FollowClose calls quorumglass.v1.MemberService.FollowClose.
+func (c *memberServiceClient) FollowClose(ctx context.Context, req *api.FollowCloseRequest) (*connect.ServerStreamForClient[api.FollowCloseResponse], error) {
+	return c.followClose.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// MemberServiceHandler is an implementation of the quorumglass.v1.MemberService service.
+type MemberServiceHandler interface {
+	// FollowClose speaks once a job has its total, and once it has ended, or only once if it has done both.
+	// A box forgets a job half a minute after its end.
+	FollowClose(context.Context, *api.FollowCloseRequest, *connect.ServerStream[api.FollowCloseResponse]) error
+}
+
+// NewMemberServiceHandler builds an HTTP handler from the service implementation. It returns the
+// path on which to mount the handler and the handler itself.
+//
+// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
+// and JSON codecs. They also support gzip compression.
+func NewMemberServiceHandler(svc MemberServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
+	memberServiceMethods := api.File_quorumglass_v1_work_proto.Services().ByName("MemberService").Methods()
+	memberServiceFollowCloseHandler := connect.NewServerStreamHandlerSimple(
+		MemberServiceFollowCloseProcedure,
+		svc.FollowClose,
+		connect.WithSchema(memberServiceMethods.ByName("FollowClose")),
+		connect.WithHandlerOptions(opts...),
+	)
+	return "/quorumglass.v1.MemberService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case MemberServiceFollowCloseProcedure:
+			memberServiceFollowCloseHandler.ServeHTTP(w, r)
+		default:
+			http.NotFound(w, r)
+		}
+	})
+}
+
+// UnimplementedMemberServiceHandler returns CodeUnimplemented from all methods.
+type UnimplementedMemberServiceHandler struct{}
+
+func (UnimplementedMemberServiceHandler) FollowClose(context.Context, *api.FollowCloseRequest, *connect.ServerStream[api.FollowCloseResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.MemberService.FollowClose is not implemented"))
 }
