@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 )
@@ -136,7 +137,7 @@ func withMember[W interface{ GetMember() uint32 }](list []W, work W) []W {
 }
 
 func (p *poll) publish() {
-	job := copyOf(p.record)
+	job := evidence.CopyRecord(p.record)
 	if job.Keyed == nil {
 		job.Dealings = p.dealings
 	} else {
@@ -150,15 +151,6 @@ func (p *poll) publish() {
 	}
 	close(p.changed)
 	p.job, p.changed = job, make(chan struct{})
-}
-
-// copyOf shares the parts of a record that milestones give.
-func copyOf(r *api.Job) *api.Job {
-	return &api.Job{
-		Id: r.Id, Stage: r.Stage, Edition: r.Edition, Leaves: r.Leaves, Turnout: r.Turnout, Dealings: r.Dealings, Shares: r.Shares,
-		Requested: r.Requested, Drawn: r.Drawn, Keyed: r.Keyed, Carried: r.Carried, Moves: r.Moves, Sealed: r.Sealed, Closed: r.Closed,
-		Final: r.Final, Payment: r.Payment, GatewaysServed: r.GatewaysServed,
-	}
 }
 
 func (all *Polls) get(id uint64) (*api.Job, <-chan struct{}) {
