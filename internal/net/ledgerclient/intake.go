@@ -32,6 +32,7 @@ type intake struct {
 	work     apiconnect.WorkIntakeServiceClient
 	replicas []contact
 	detours  Detours
+	offers   offers
 	convoys  convoys
 
 	latestEdition uint32

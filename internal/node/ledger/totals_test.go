@@ -38,3 +38,39 @@ func TestBadTotalsSpoilNoOtherInTheirCall(t *testing.T) {
 		t.Errorf("the poll has closed with %v", p.job.Closed)
 	}
 }
+
+func TestATotalIsLoggedWhoeverBringsItsBytes(t *testing.T) {
+	t.Parallel()
+	c := newClusterWithGateway(t)
+	asBox := c.newClient(ledgerclient.Options{Dialer: transport.Dialer{Identity: c.box(1)}})
+	service := apiconnect.NewWorkIntakeServiceClient(asBox.Pool, hedge.BaseURL, rpc.ClientOptions())
+	offer := func(request *api.SubmitTotalRequest, withBytes, wantLacking bool) {
+		t.Helper()
+		if !withBytes {
+			request.Total = nil
+		}
+		var response *api.SubmitTotalsResponse
+		eventually(t, "the offer is taken", func() bool {
+			response, _ = only(c.world, 0, service.SubmitTotals, &api.SubmitTotalsRequest{Totals: []*api.SubmitTotalRequest{request}})
+			return slices.Equal(response.GetTaken(), []bool{true})
+		})
+		if lacking := len(response.Lacking) > 0; lacking != wantLacking {
+			t.Errorf("after keeper %d's offer, the replica asks for the bytes: %v", request.Signature.Keeper, lacking)
+		}
+	}
+	for _, bytesComeFirst := range []bool{true, false} {
+		p := c.open()
+		c.cast(p, p.row(0, 0), p.row(1, 0), p.row(2, 0))
+		c.seal(p)
+		total := p.totalOf(1)
+		offer(c.summed(p, 2, p.totalOf(3)), true, false) // a lie, whose bytes must not be taken for the others'
+		offer(c.summed(p, 1, total), bytesComeFirst, false)
+		if offer(c.summed(p, 3, total), false, !bytesComeFirst); !bytesComeFirst {
+			offer(c.summed(p, 3, total), true, false)
+		}
+		eventually(t, "the total is logged", func() bool { return p.reread().Closed != nil })
+		if digest := total.Digest(); !slices.Equal(p.job.Closed.TotalDigest, digest[:]) {
+			t.Errorf("the poll has closed with %v", p.job.Closed)
+		}
+	}
+}
