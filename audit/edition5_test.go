@@ -58,7 +58,7 @@ func TestEdition5(t *testing.T) {
 	g, d := polls["capped"].site.Genesis, &docket{dir: t.TempDir()}
 	for name, p := range polls {
 		report := must(d.examine(t, g, openZip(p.archive), audit.Options{}))
-		if report.Verdict != audit.OK || report.Job.Edition != genesis.FifthEdition || (report.ShutOut.OverWeight == 1) != (name == "capped") {
+		if report.Verdict != audit.OK || report.Job.Edition < genesis.FifthEdition || report.Job.Edition != p.Job.Edition || (report.ShutOut.OverWeight == 1) != (name == "capped") {
 			t.Errorf("%s: the audit gives %+v", name, report)
 		}
 		if record := string(must(fs.ReadFile(openZip(p.archive), "poll.json"))); strings.Contains(record, "edition") || strings.Contains(record, "overWeight") {
