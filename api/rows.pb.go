@@ -200,10 +200,11 @@ func (x *Bundled) GetRoot() []byte {
 // passes and turns. They have no digests, and before edition 5 are first ballots.
 // Edition 4 logs it before that bundle's Bundled.
 type Refused struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	Revoked       []*Row                 `protobuf:"bytes,2,rep,name=revoked,proto3" json:"revoked,omitempty"`
-	OverWeight    []*Row                 `protobuf:"bytes,3,rep,name=over_weight,json=overWeight,proto3" json:"over_weight,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// From edition 6 these include passes that are shut out of another contest, in which their voters have voted.
+	Revoked       []*Row `protobuf:"bytes,2,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	OverWeight    []*Row `protobuf:"bytes,3,rep,name=over_weight,json=overWeight,proto3" json:"over_weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -3,7 +3,9 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -169,15 +171,50 @@ func TestNoLinkIsGivenInAnotherGroupThanWasListed(t *testing.T) {
 	})
 }
 
-func TestBugAProgramThatHasShownNoListGivesALinkInAnotherGroup(t *testing.T) {
+// voteAs casts a ballot with a link that a program gives when it has been shown no list.
+func (u *union) voteAs(group string, poll uint64, place uint32) error {
+	u.restart()
+	link, _, err := u.roll.Link(place, client.Voter{Group: group})
+	_, err = u.program.Cast(u.Context(), client.Ballot{Link: must(link, err), Poll: poll, Answers: [][]int{{0}}})
+	return err
+}
+
+func TestALinkInAnotherGroupCountsInNoSecondConstituency(t *testing.T) {
+	inUnion(t, make([]uint64, 4), func(t *testing.T, u *union) {
+		u.elect(seat("North"), seat("South"))
+		u.vote(u.north, 0)
+		u.vote(u.north, 1)
+		err := u.voteAs("South", u.south, 0)
+		if u.want("Revoked", err); !strings.Contains(fmt.Sprint(err), "another constituency") {
+			t.Errorf("the voter is told only %v", err)
+		}
+
+		u.weightCast(u.north)
+		for _, replica := range u.Replicas {
+			replica.Stop()
+		}
+		for _, replica := range u.Replicas {
+			replica.Start()
+		}
+		u.want("Revoked", u.voteAs("South", u.south, 1))
+		u.vote(u.south, 2)
+		if cast := u.weightCast(u.south); cast != 1 || must(u.Client.Job(u.Context(), u.south)).Sealed.Warns() {
+			t.Errorf("the South counts %d, or warns", cast)
+		}
+	})
+}
+
+func TestBugALinkThatIsReplacedAfterOneConstituencyHasClosedVotesInAnother(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
 	inUnion(t, make([]uint64, 4), func(t *testing.T, u *union) {
 		u.elect(seat("North"), seat("South"))
-		u.restart()
-		if _, _, err := u.roll.Link(0, client.Voter{Group: "South"}); err == nil {
-			t.Error("the member has a link for each constituency")
+		u.vote(u.north, 0)
+		u.weightCast(u.north)
+		must(0, u.roll.Replace(u.Context(), 0))
+		if u.voteAs("South", u.south, 0) == nil {
+			t.Error("the member has voted in both constituencies")
 		}
 	})
 }

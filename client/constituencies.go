@@ -91,7 +91,7 @@ func (r *StandingRoll) noteLaunch(roll *organising.VoterRoll, list []Voter, d *e
 // Move withdraws a member's link, and [StandingRoll.Link] then gives one in another group. Members is the list as it was before.
 // If they have voted in an open election and would get other contests in it, the [Reason] is AlreadyVoted, and nothing changes.
 //
-// Give no link in a new group in any other way. The network sees only links, and would count one in each constituency.
+// Give no link in a new group in any other way. The old link would still work, and the member could choose their constituency.
 func (r *StandingRoll) Move(ctx context.Context, place uint32, group string, members Members) error {
 	if int(place) >= len(members.Voters) {
 		return fmt.Errorf("the list has no place %d", place)

@@ -8,3 +8,5 @@ and the reading that serves editions 1 to 4 already hides every field from 300 o
 A poll's record proves its edition, as before. So a client can demand of a poll of edition 6 what only replicas of 4.1 can give.
 
 ## Its rules
+
+- [Nobody votes in two constituencies](bugs/one-gateway-let-a-voter-move.md#a-program-that-has-shown-no-list), in any contest that is open in edition 6. The refusal is `Revoked`, so 4.0 reads its proof.

@@ -16,14 +16,31 @@
 
 **Test.** `TestNoLinkIsGivenInAnotherGroupThanWasListed`, `TestTheModuleChangesARoll`
 
-## Still open
+## A program that has shown no list
 
 A program that has restarted, and has shown no list, gives a link in whatever group it is asked for. A link is made offline, and the ledger has no member's group until they vote. Two lists in which two members swap groups leave the same ledger, so no check in such a program can tell a wrong call from a right one.
+
+**Fix.** From edition 6 a contest refuses a first ballot whose voter number has voted in another contest that its cell is not in. That is the test which a move already had to pass, so it refuses nobody whom any tool has moved.
 
 | Option | Verdict |
 |---|---|
 | Give no link during an election until a list is shown | It stops a program that starts only to send a lost link again, and the list could be wrong too |
 | Read the groups of those who have voted | It misses whoever has both links before they vote |
-| The ledger refuses a row if its voter number has a row of another cell, in an open contest that the new cell is not in | It would mend it for every tool, but needs a new edition of the rules |
+| Look only at contests that are open | A ballot that was refused with a proof could be counted once the other had closed, and a member need only wait for that |
+| Bar the voter number from the second contest | It would refuse the right link too, and one that a later move gave |
+| A new reason | Programs and pages of 4.0 could not read its proof, and would wait for the seal. They all end on a `Revoked` that the log shows |
+| **Keep a sealed contest's voters while one that it overlapped takes rows, and exempt a pass that was raised after its end** | **Chosen** |
 
-`TestBugAProgramThatHasShownNoListGivesALinkInAnotherGroup` is expected to fail.
+The libraries keep their own check. It refuses the wrong link before anybody holds it, where the ledger can only let the first of two count.
+
+**Cost.** A contest's row costs a look-up in each other contest of its roll. A sealed contest's voters take a bit each until the last beside it is sealed, and a roll that keeps 1,024 takes no new contest. The ledger keeps eight more bytes for each raised voter number.
+Once a poll has logged 256 more refusals than it has voters, such a voter hears only at its seal.
+
+**Test.** `TestNobodyVotesInTwoConstituencies`, `TestARefusalOutlastsTheOtherContestButALaterMoveDoesNot`, `TestALinkInAnotherGroupCountsInNoSecondConstituency`
+
+## Still open
+
+A link that is replaced after the first constituency has closed is exempt. `move` refuses that while the rest of the election is open, but `replace` cannot, and a restarted program then gives the link in any group.
+To the ledger this is just a move between two elections, since it does not know which contests make one. Taking contests of one revision and close for an election would refuse rightful moves between lone contests.
+
+`TestBugALinkThatIsReplacedAfterOneConstituencyHasClosedVotesInAnother` is expected to fail.

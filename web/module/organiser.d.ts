@@ -145,7 +145,7 @@ export interface StandingRoll {
   /**
    * Withdraws a member's link, and `issue` then gives one in another group. Members is the list as it was before. If they have voted in an
    * open election and would get other contests in it, the reason is AlreadyVoted, and nothing changes.
-   * Give no link in a new group in any other way. The network sees only links, and would count one in each constituency.
+   * Give no link in a new group in any other way. The old link would still work, and the member could choose their constituency.
    */
   move(place: number, group: Terms["group"], members: Members, options?: Retrying): Promise<void>;
 

@@ -3,6 +3,7 @@ package intake
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -63,6 +64,29 @@ func (t *Turns) Add(serial, turn uint32) {
 		t.pages[pageOf(serial, turn)] = p
 	}
 	p[serial%pageVoters/8] |= 1 << (serial % 8)
+}
+
+// EncodeFirst returns the pages of first turns in order, each after its number.
+func (t *Turns) EncodeFirst() (data []byte) {
+	for _, number := range slices.Sorted(maps.Keys(t.pages)) {
+		if number < pageOf(0, 1) {
+			data = append(binary.BigEndian.AppendUint32(data, uint32(number)), t.pages[number][:]...)
+		}
+	}
+	return data
+}
+
+// ParseFirstTurns undoes [Turns.EncodeFirst].
+func ParseFirstTurns(data []byte) (Turns, error) {
+	const size = 4 + len(page{})
+	if len(data)%size != 0 {
+		return Turns{}, errors.New("a page of turns is cut short")
+	}
+	t := Turns{pages: make(map[uint64]*page)}
+	for item := range slices.Chunk(data, size) {
+		t.pages[uint64(binary.BigEndian.Uint32(item))] = new(page(item[4:]))
+	}
+	return t, nil
 }
 
 // A TurnTree proves which turns a seal had taken. Each leaf is a page and the number of the

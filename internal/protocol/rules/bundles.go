@@ -44,7 +44,7 @@ func (s *State) takeRows(bundle *api.Bundle, jobs []uint64) {
 		at, _ := slices.BinarySearch(jobs, row.Job)
 		j, verdict := s.open[row.Job], verdicts[at]
 		if verdict == taken {
-			verdict = j.judgeRow(row, s.step.now)
+			verdict = s.judgeRow(j, row)
 		}
 		if s.step.verdicts = append(s.step.verdicts, verdict); verdict != taken {
 			continue
@@ -128,7 +128,7 @@ func (s *State) judgeBundle(bundle *api.Bundle, id uint64, context []byte) api.R
 	return taken
 }
 
-func (j *openJob) judgeRow(row *api.Row, now int64) api.Reason {
+func (s *State) judgeRow(j *openJob, row *api.Row) api.Reason {
 	spec, turnout := j.record.Spec(), j.record.Turnout
 	switch {
 	case j.turns.Has(row.Serial, row.Turn):
@@ -139,10 +139,12 @@ func (j *openJob) judgeRow(row *api.Row, now int64) api.Reason {
 		return api.Reason_REASON_INELIGIBLE
 	case row.Turn > 0 && !j.turns.Has(row.Serial, row.Turn-1):
 		return api.Reason_REASON_TOO_EARLY
-	case j.record.NeedsCurrentPass(row.Turn) && j.hasRevoked(row, now):
+	case j.record.NeedsCurrentPass(row.Turn) && j.hasRevoked(row, s.step.now):
 		return api.Reason_REASON_REVOKED
 	case row.Turn > 0: // the boxes have checked that it has its parent's pass, so it adds no weight
 		return taken
+	case s.hasVotedElsewhere(j, row): // under a reason whose proof every voter's program can read
+		return api.Reason_REASON_REVOKED
 	case turnout.Ballots >= spec.MaxVoters || j.census.Weight(row) > spec.MaxWeight-turnout.Weight:
 		return api.Reason_REASON_OVER_WEIGHT
 	}

@@ -26,6 +26,8 @@ type Changes struct {
 	Answers, Forgotten []*rulespb.Answer
 	// Unreleased are to be stored in this order, by job. One with no keys is to be deleted.
 	Unreleased []*rulespb.Unreleased
+	// SealedContests are by job. One with no voters is to be deleted.
+	SealedContests []*rulespb.SealedContest
 	// Registries are those that new requests name. One may be stored already.
 	Registries []Registry
 	// Keep has the hash of an epoch key, dealing, anchor or share proof for each new
@@ -65,8 +67,8 @@ type Record struct {
 type Roll struct {
 	Record      *api.VoterRoll
 	Generations []*api.Generation
-	// VacatedAt has, by serial, the revision that gave each of those that is vacant.
-	VacatedAt map[uint32]uint64
+	// RaisedAt has, by serial, the revision that gave each of those.
+	RaisedAt map[uint32]uint64
 }
 
 // A Registry is an encoded api.Registry and its SHA-256.
@@ -103,6 +105,7 @@ type changeSet struct {
 	answers, forgotten  []*rulespb.Answer
 	registries          []Registry
 	unreleased          []*rulespb.Unreleased
+	sealedContests      map[uint64]*sealedContest
 	keep, release       []hash
 }
 
@@ -148,6 +151,7 @@ func (s *State) TakeChanges() Changes {
 		Release:    set.release,
 		Runs:       s.runs.takeChanges(),
 	}
+	changes.SealedContests = set.takeSealedContests()
 	for _, id := range slices.Sorted(maps.Keys(set.rolls)) {
 		changes.Rolls = append(changes.Rolls, set.rolls[id].record)
 	}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
-	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
@@ -73,6 +72,12 @@ func (d *disk) store(c rules.Changes) {
 		d.rows[row{"unreleased", fmt.Sprint(u.Job)}] = marshal(u)
 		if u.Keys == nil {
 			delete(d.rows, row{"unreleased", fmt.Sprint(u.Job)})
+		}
+	}
+	for _, contest := range c.SealedContests {
+		d.rows[row{"contest", fmt.Sprint(contest.Job)}] = marshal(contest)
+		if contest.Voters == nil {
+			delete(d.rows, row{"contest", fmt.Sprint(contest.Job)})
 		}
 	}
 	for _, roll := range c.Rolls {
@@ -169,18 +174,18 @@ func (d *disk) saved() rules.Saved {
 			saved.Answers = append(saved.Answers, unmarshal(data, new(rulespb.Answer)))
 		case "unreleased":
 			saved.Unreleased = append(saved.Unreleased, unmarshal(data, new(rulespb.Unreleased)))
+		case "contest":
+			saved.SealedContests = append(saved.SealedContests, unmarshal(data, new(rulespb.SealedContest)))
 		case "runs":
 			saved.Runs = append(saved.Runs, unmarshal(data, new(rulespb.Runs)))
 		case "roll":
 			if roll := unmarshal(data, new(api.VoterRoll)); roll.Standing || !d.job(roll.Id).Stage.Final() {
 				raised := unmarshal(string(d.part("generations", roll.Id)), new(api.RollChanged))
-				vacatedAt := map[uint32]uint64{}
+				raisedAt := map[uint32]uint64{}
 				for _, g := range raised.Generations {
-					if last := unmarshal(d.rows[row{"raised at", fmt.Sprint(roll.Id, g.Serial)}], new(api.RollChanged)); records.IsVacant(last.Generations[0].Generation) {
-						vacatedAt[g.Serial] = last.Revision
-					}
+					raisedAt[g.Serial] = unmarshal(d.rows[row{"raised at", fmt.Sprint(roll.Id, g.Serial)}], new(api.RollChanged)).Revision
 				}
-				saved.Rolls = append(saved.Rolls, rules.Roll{Record: roll, Generations: raised.Generations, VacatedAt: vacatedAt})
+				saved.Rolls = append(saved.Rolls, rules.Roll{Record: roll, Generations: raised.Generations, RaisedAt: raisedAt})
 			}
 		case "registry":
 			saved.Registries = append(saved.Registries, rules.Registry{Hash: [32]byte([]byte(at.key)), Data: []byte(data)})

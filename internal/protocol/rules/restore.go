@@ -25,6 +25,8 @@ type Saved struct {
 	Rolls      []Roll // the standing ones, and those of open jobs
 	Runs       []*rulespb.Runs
 	Past       *rulespb.Past
+	// SealedContests are those that have voters.
+	SealedContests []*rulespb.SealedContest
 	// Registries must include those of the jobs that are drawing.
 	Registries []Registry
 }
@@ -101,8 +103,11 @@ func Restore(g *genesis.Genesis, saved Saved) (*State, error) {
 	for _, r := range saved.Rolls {
 		if added := s.rolls.add(r.Record); !r.Record.Closed {
 			s.rolls.raise(added, r.Generations)
-			maps.Copy(added.vacatedAt, r.VacatedAt)
+			maps.Copy(added.raisedAt, r.RaisedAt)
 		}
+	}
+	if err := s.restoreSealedContests(saved.SealedContests); err != nil {
+		return nil, err
 	}
 	if err := s.restoreJobs(saved); err != nil {
 		return nil, err

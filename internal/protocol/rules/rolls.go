@@ -23,9 +23,11 @@ const (
 type roll struct {
 	record      *api.VoterRoll    // replaced, never changed
 	generations map[uint32]uint32 // by serial, of those that were raised
-	vacatedAt   map[uint32]uint64 // by serial, the revision that last raised each that is vacant
+	raisedAt    map[uint32]uint64 // by serial, the revision that last raised each of those
 	proxies     int               // how many of the generations are proxies'
+	vacant      int               // and how many are vacant
 	jobs        []*openJob
+	sealed      []*sealedContest // in any order
 }
 
 // rolls has every roll that is in memory.
@@ -35,7 +37,7 @@ type rolls struct {
 }
 
 func (all *rolls) add(record *api.VoterRoll) *roll {
-	r := &roll{record: record, generations: make(map[uint32]uint32), vacatedAt: make(map[uint32]uint64)}
+	r := &roll{record: record, generations: make(map[uint32]uint32), raisedAt: make(map[uint32]uint64)}
 	all.byID[record.Id] = r
 	if record.Standing && !record.Closed {
 		all.standing++
@@ -48,6 +50,12 @@ func (all *rolls) raise(r *roll, generations []*api.Generation) {
 	for _, g := range generations {
 		if records.IsProxy(r.generations[g.Serial]) {
 			r.proxies--
+		}
+		if records.IsVacant(r.generations[g.Serial]) {
+			r.vacant--
+		}
+		if records.IsVacant(g.Generation) {
+			r.vacant++
 		}
 		if r.generations[g.Serial] = g.Generation; records.IsProxy(g.Generation) {
 			r.proxies++
@@ -81,8 +89,8 @@ func (all *rolls) close(r *roll) {
 	all.standing--
 	all.generations -= len(r.generations)
 	clear(r.generations)
-	clear(r.vacatedAt)
-	r.proxies = 0
+	clear(r.raisedAt)
+	r.proxies, r.vacant = 0, 0
 	r.record = proto.CloneOf(r.record)
 	r.record.Closed = true
 }
@@ -131,7 +139,7 @@ func (s *State) checkStandingRoll(spec *api.JobSpec) error {
 	case len(r.jobs) >= maxJobsOfARoll:
 		return api.Refuse(api.Reason_REASON_NETWORK_FULL, "roll %d has %d open polls, which is the limit", spec.Roll, maxJobsOfARoll)
 	}
-	err := r.checkWriter(spec.Registrar, spec.RollRevision)
+	err := cmp.Or(r.checkWriter(spec.Registrar, spec.RollRevision), r.checkRoomForContest(spec))
 	if size := spec.Electorate.GetSize(); err == nil && size > r.record.Size {
 		return errOverRoll(size, r)
 	}
@@ -252,17 +260,14 @@ func (s *State) changeRoll(r *roll, change *api.ChangeRoll, prepaid uint32) (lea
 	record.Prepaid -= prepaid
 	record.ProxiesEndMs = cmp.Or(change.ProxiesEndMs, record.ProxiesEndMs)
 	r.record = record
-	s.rolls.raise(r, change.Generations)
 	var refilled []uint64 // since when each had been vacant
 	for _, g := range change.Generations {
-		if since, wasVacant := r.vacatedAt[g.Serial]; wasVacant {
-			refilled = append(refilled, since)
-			delete(r.vacatedAt, g.Serial)
+		if records.IsVacant(r.generations[g.Serial]) {
+			refilled = append(refilled, r.raisedAt[g.Serial])
 		}
-		if records.IsVacant(g.Generation) {
-			r.vacatedAt[g.Serial] = record.Revision
-		}
+		r.raisedAt[g.Serial] = record.Revision
 	}
+	s.rolls.raise(r, change.Generations)
 	s.changed.markRoll(r)
 	for _, j := range r.jobs {
 		if s.step.now < j.record.ClosesMs() {

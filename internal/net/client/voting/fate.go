@@ -33,6 +33,8 @@ func (d *delivery) outcome(f fate) (*api.Receipt, error) {
 		return f.receipt, nil
 	case f.revoked && records.IsProxy(d.stub.Credential.Generation):
 		return nil, api.Refuse(api.Reason_REASON_REVOKED, "this proxy has ended with its meeting, or has been withdrawn")
+	case f.revoked && d.route.Request.Spec().GetVersion() == records.LatestVersion: // as every contest is
+		return nil, api.Refuse(api.Reason_REASON_REVOKED, "this pass has been revoked, or its member has voted in another constituency")
 	case f.revoked:
 		return nil, api.Refuse(api.Reason_REASON_REVOKED, "this pass has been revoked")
 	case f.full:

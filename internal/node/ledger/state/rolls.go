@@ -8,7 +8,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
-	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 )
 
@@ -45,25 +44,23 @@ func loadRoll(db pebble.Reader, id uint64) (roll rules.Roll, err error) {
 	case roll.Record == nil:
 		return roll, fmt.Errorf("%w: the record of roll %d is missing", replica.ErrCorrupt, id)
 	}
-	vacatedBy := map[uint64][]uint32{} // by leaf
+	raisedBy := map[uint64][]uint32{} // by leaf
 	err = scanBack(db, generations.at(id), generations.at(id+1), func(key, value []byte) error {
 		serial := uint32(lastNumber(key[:len(key)-8]))
 		if n := len(roll.Generations); n == 0 || roll.Generations[n-1].Serial != serial {
 			generation, leaf := uint32(lastNumber(value)), lastNumber(key)
 			roll.Generations = append(roll.Generations, &api.Generation{Serial: serial, Generation: generation})
-			if records.IsVacant(generation) {
-				vacatedBy[leaf] = append(vacatedBy[leaf], serial)
-			}
+			raisedBy[leaf] = append(raisedBy[leaf], serial)
 		}
 		return nil
 	})
-	if err != nil || len(vacatedBy) == 0 {
+	if err != nil || len(raisedBy) == 0 {
 		return roll, err
 	}
-	roll.VacatedAt = map[uint32]uint64{}
+	roll.RaisedAt = map[uint32]uint64{}
 	err = scan(db, rollLeaves.at(id), rollLeaves.at(id+1), func(key, value []byte) error {
-		for _, serial := range vacatedBy[lastNumber(value)] {
-			roll.VacatedAt[serial] = lastNumber(key)
+		for _, serial := range raisedBy[lastNumber(value)] {
+			roll.RaisedAt[serial] = lastNumber(key)
 		}
 		return nil
 	})

@@ -32,6 +32,7 @@ const (
 	turnouts    table = 'T' // job → an api.Job with only the turnout, the revision and from edition 4 the roll, which an open boxed job's record then lacks
 	rolls       table = 'D' // roll → api.VoterRoll
 	runs        table = 'N' // gateway → rulespb.Runs
+	contests    table = 'Q' // job → rulespb.SealedContest
 	releases    table = 'Y' // job → an api.Job with only its Unlocked, and that one's leaf
 )
 

@@ -1078,6 +1078,93 @@ func (x *Unreleased) GetKeys() [][]byte {
 	return nil
 }
 
+// SealedContest has who voted in a contest, from edition 6, until those that were open beside it are sealed too.
+type SealedContest struct {
+	state  protoimpl.MessageState  `protogen:"open.v1"`
+	Job    uint64                  `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Roll   uint64                  `protobuf:"varint,2,opt,name=roll,proto3" json:"roll,omitempty"`
+	Limits []*api.Electorate_Limit `protobuf:"bytes,3,rep,name=limits,proto3" json:"limits,omitempty"`
+	// When it closed or was set aside, and its roll's revision then.
+	EndedMs      int64  `protobuf:"varint,4,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
+	RollRevision uint64 `protobuf:"varint,5,opt,name=roll_revision,json=rollRevision,proto3" json:"roll_revision,omitempty"`
+	// Each page of first turns that has one: its number in four bytes, and then its bits.
+	Voters        []byte `protobuf:"bytes,6,opt,name=voters,proto3" json:"voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealedContest) Reset() {
+	*x = SealedContest{}
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealedContest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealedContest) ProtoMessage() {}
+
+func (x *SealedContest) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealedContest.ProtoReflect.Descriptor instead.
+func (*SealedContest) Descriptor() ([]byte, []int) {
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SealedContest) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *SealedContest) GetRoll() uint64 {
+	if x != nil {
+		return x.Roll
+	}
+	return 0
+}
+
+func (x *SealedContest) GetLimits() []*api.Electorate_Limit {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+func (x *SealedContest) GetEndedMs() int64 {
+	if x != nil {
+		return x.EndedMs
+	}
+	return 0
+}
+
+func (x *SealedContest) GetRollRevision() uint64 {
+	if x != nil {
+		return x.RollRevision
+	}
+	return 0
+}
+
+func (x *SealedContest) GetVoters() []byte {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
 // Draw gives jobs their randomness. Checked: each beacon. A job that awaits none
 // is passed over.
 type Draw struct {
@@ -1089,7 +1176,7 @@ type Draw struct {
 
 func (x *Draw) Reset() {
 	*x = Draw{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1188,7 @@ func (x *Draw) String() string {
 func (*Draw) ProtoMessage() {}
 
 func (x *Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1201,7 @@ func (x *Draw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw.ProtoReflect.Descriptor instead.
 func (*Draw) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{13}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Draw) GetEntries() []*Draw_Entry {
@@ -1135,7 +1222,7 @@ type Away struct {
 
 func (x *Away) Reset() {
 	*x = Away{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1234,7 @@ func (x *Away) String() string {
 func (*Away) ProtoMessage() {}
 
 func (x *Away) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1247,7 @@ func (x *Away) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Away.ProtoReflect.Descriptor instead.
 func (*Away) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{14}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Away) GetSilences() []*Silence {
@@ -1183,7 +1270,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1282,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1295,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{15}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Silence) GetUntilMs() int64 {
@@ -1243,7 +1330,7 @@ type Unheard struct {
 
 func (x *Unheard) Reset() {
 	*x = Unheard{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[16]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1342,7 @@ func (x *Unheard) String() string {
 func (*Unheard) ProtoMessage() {}
 
 func (x *Unheard) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[16]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1355,7 @@ func (x *Unheard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unheard.ProtoReflect.Descriptor instead.
 func (*Unheard) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{16}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Unheard) GetSinceMs() int64 {
@@ -1289,7 +1376,7 @@ type Swamped struct {
 
 func (x *Swamped) Reset() {
 	*x = Swamped{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[17]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1388,7 @@ func (x *Swamped) String() string {
 func (*Swamped) ProtoMessage() {}
 
 func (x *Swamped) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[17]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1401,7 @@ func (x *Swamped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swamped.ProtoReflect.Descriptor instead.
 func (*Swamped) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{17}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Swamped) GetSpells() []*Spell {
@@ -1336,7 +1423,7 @@ type Spell struct {
 
 func (x *Spell) Reset() {
 	*x = Spell{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[18]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1435,7 @@ func (x *Spell) String() string {
 func (*Spell) ProtoMessage() {}
 
 func (x *Spell) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[18]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1448,7 @@ func (x *Spell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spell.ProtoReflect.Descriptor instead.
 func (*Spell) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{18}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Spell) GetSinceMs() int64 {
@@ -1396,7 +1483,7 @@ type Edition struct {
 
 func (x *Edition) Reset() {
 	*x = Edition{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[19]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1495,7 @@ func (x *Edition) String() string {
 func (*Edition) ProtoMessage() {}
 
 func (x *Edition) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[19]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1508,7 @@ func (x *Edition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edition.ProtoReflect.Descriptor instead.
 func (*Edition) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{19}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Edition) GetNumber() uint32 {
@@ -1452,7 +1539,7 @@ type Amended struct {
 
 func (x *Amended) Reset() {
 	*x = Amended{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[20]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1551,7 @@ func (x *Amended) String() string {
 func (*Amended) ProtoMessage() {}
 
 func (x *Amended) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[20]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1564,7 @@ func (x *Amended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amended.ProtoReflect.Descriptor instead.
 func (*Amended) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{20}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Amended) GetNumber() uint64 {
@@ -1543,7 +1630,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[21]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1642,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[21]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1655,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{21}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Counters) GetJobs() uint64 {
@@ -1670,7 +1757,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[22]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1769,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[22]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1782,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{22}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Answer) GetId() []byte {
@@ -1743,7 +1830,7 @@ type Charter_Ready struct {
 
 func (x *Charter_Ready) Reset() {
 	*x = Charter_Ready{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[23]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1842,7 @@ func (x *Charter_Ready) String() string {
 func (*Charter_Ready) ProtoMessage() {}
 
 func (x *Charter_Ready) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[23]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1886,7 @@ type Runs_Run struct {
 
 func (x *Runs_Run) Reset() {
 	*x = Runs_Run{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[24]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1898,7 @@ func (x *Runs_Run) String() string {
 func (*Runs_Run) ProtoMessage() {}
 
 func (x *Runs_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[24]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1945,7 @@ type Runs_Unreachable struct {
 
 func (x *Runs_Unreachable) Reset() {
 	*x = Runs_Unreachable{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[25]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +1957,7 @@ func (x *Runs_Unreachable) String() string {
 func (*Runs_Unreachable) ProtoMessage() {}
 
 func (x *Runs_Unreachable) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[25]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2003,7 @@ type Past_Shard struct {
 
 func (x *Past_Shard) Reset() {
 	*x = Past_Shard{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[26]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2015,7 @@ func (x *Past_Shard) String() string {
 func (*Past_Shard) ProtoMessage() {}
 
 func (x *Past_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[26]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2079,7 @@ type Past_Listing struct {
 
 func (x *Past_Listing) Reset() {
 	*x = Past_Listing{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[27]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2091,7 @@ func (x *Past_Listing) String() string {
 func (*Past_Listing) ProtoMessage() {}
 
 func (x *Past_Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[27]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2146,7 @@ type Seal_Job struct {
 
 func (x *Seal_Job) Reset() {
 	*x = Seal_Job{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[28]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2158,7 @@ func (x *Seal_Job) String() string {
 func (*Seal_Job) ProtoMessage() {}
 
 func (x *Seal_Job) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[28]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2198,7 @@ type Draw_Entry struct {
 
 func (x *Draw_Entry) Reset() {
 	*x = Draw_Entry{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[29]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2210,7 @@ func (x *Draw_Entry) String() string {
 func (*Draw_Entry) ProtoMessage() {}
 
 func (x *Draw_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[29]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2223,7 @@ func (x *Draw_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw_Entry.ProtoReflect.Descriptor instead.
 func (*Draw_Entry) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{13, 0}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *Draw_Entry) GetJob() uint64 {
@@ -2164,7 +2251,7 @@ type Amended_Loss struct {
 
 func (x *Amended_Loss) Reset() {
 	*x = Amended_Loss{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[30]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2263,7 @@ func (x *Amended_Loss) String() string {
 func (*Amended_Loss) ProtoMessage() {}
 
 func (x *Amended_Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[30]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2276,7 @@ func (x *Amended_Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amended_Loss.ProtoReflect.Descriptor instead.
 func (*Amended_Loss) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{20, 0}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *Amended_Loss) GetTimeMs() int64 {
@@ -2217,7 +2304,7 @@ type Counters_Loss struct {
 
 func (x *Counters_Loss) Reset() {
 	*x = Counters_Loss{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[31]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2229,7 +2316,7 @@ func (x *Counters_Loss) String() string {
 func (*Counters_Loss) ProtoMessage() {}
 
 func (x *Counters_Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[31]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2242,7 +2329,7 @@ func (x *Counters_Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters_Loss.ProtoReflect.Descriptor instead.
 func (*Counters_Loss) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{21, 0}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *Counters_Loss) GetJob() uint64 {
@@ -2271,7 +2358,7 @@ type Counters_Booking struct {
 
 func (x *Counters_Booking) Reset() {
 	*x = Counters_Booking{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[32]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2370,7 @@ func (x *Counters_Booking) String() string {
 func (*Counters_Booking) ProtoMessage() {}
 
 func (x *Counters_Booking) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[32]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2383,7 @@ func (x *Counters_Booking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters_Booking.ProtoReflect.Descriptor instead.
 func (*Counters_Booking) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{21, 1}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{22, 1}
 }
 
 func (x *Counters_Booking) GetDay() int64 {
@@ -2423,7 +2510,14 @@ const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\x02 \x01(\x03R\texpiresMs\x12\x12\n" +
-	"\x04keys\x18\x03 \x03(\fR\x04keys\"\x8d\x01\n" +
+	"\x04keys\x18\x03 \x03(\fR\x04keys\"\xc7\x01\n" +
+	"\rSealedContest\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
+	"\x04roll\x18\x02 \x01(\x04R\x04roll\x128\n" +
+	"\x06limits\x18\x03 \x03(\v2 .quorumglass.v1.Electorate.LimitR\x06limits\x12\x19\n" +
+	"\bended_ms\x18\x04 \x01(\x03R\aendedMs\x12#\n" +
+	"\rroll_revision\x18\x05 \x01(\x04R\frollRevision\x12\x16\n" +
+	"\x06voters\x18\x06 \x01(\fR\x06voters\"\x8d\x01\n" +
 	"\x04Draw\x12:\n" +
 	"\aentries\x18\x01 \x03(\v2 .quorumglass.rules.v1.Draw.EntryR\aentries\x1aI\n" +
 	"\x05Entry\x12\x10\n" +
@@ -2495,116 +2589,119 @@ func file_quorumglass_rules_v1_rules_proto_rawDescGZIP() []byte {
 	return file_quorumglass_rules_v1_rules_proto_rawDescData
 }
 
-var file_quorumglass_rules_v1_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_quorumglass_rules_v1_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_quorumglass_rules_v1_rules_proto_goTypes = []any{
-	(*Command)(nil),          // 0: quorumglass.rules.v1.Command
-	(*Work)(nil),             // 1: quorumglass.rules.v1.Work
-	(*Beats)(nil),            // 2: quorumglass.rules.v1.Beats
-	(*Total)(nil),            // 3: quorumglass.rules.v1.Total
-	(*Charter)(nil),          // 4: quorumglass.rules.v1.Charter
-	(*Runs)(nil),             // 5: quorumglass.rules.v1.Runs
-	(*Past)(nil),             // 6: quorumglass.rules.v1.Past
-	(*Span)(nil),             // 7: quorumglass.rules.v1.Span
-	(*Write)(nil),            // 8: quorumglass.rules.v1.Write
-	(*Attestation)(nil),      // 9: quorumglass.rules.v1.Attestation
-	(*Batch)(nil),            // 10: quorumglass.rules.v1.Batch
-	(*Seal)(nil),             // 11: quorumglass.rules.v1.Seal
-	(*Unreleased)(nil),       // 12: quorumglass.rules.v1.Unreleased
-	(*Draw)(nil),             // 13: quorumglass.rules.v1.Draw
-	(*Away)(nil),             // 14: quorumglass.rules.v1.Away
-	(*Silence)(nil),          // 15: quorumglass.rules.v1.Silence
-	(*Unheard)(nil),          // 16: quorumglass.rules.v1.Unheard
-	(*Swamped)(nil),          // 17: quorumglass.rules.v1.Swamped
-	(*Spell)(nil),            // 18: quorumglass.rules.v1.Spell
-	(*Edition)(nil),          // 19: quorumglass.rules.v1.Edition
-	(*Amended)(nil),          // 20: quorumglass.rules.v1.Amended
-	(*Counters)(nil),         // 21: quorumglass.rules.v1.Counters
-	(*Answer)(nil),           // 22: quorumglass.rules.v1.Answer
-	(*Charter_Ready)(nil),    // 23: quorumglass.rules.v1.Charter.Ready
-	(*Runs_Run)(nil),         // 24: quorumglass.rules.v1.Runs.Run
-	(*Runs_Unreachable)(nil), // 25: quorumglass.rules.v1.Runs.Unreachable
-	(*Past_Shard)(nil),       // 26: quorumglass.rules.v1.Past.Shard
-	(*Past_Listing)(nil),     // 27: quorumglass.rules.v1.Past.Listing
-	(*Seal_Job)(nil),         // 28: quorumglass.rules.v1.Seal.Job
-	(*Draw_Entry)(nil),       // 29: quorumglass.rules.v1.Draw.Entry
-	(*Amended_Loss)(nil),     // 30: quorumglass.rules.v1.Amended.Loss
-	(*Counters_Loss)(nil),    // 31: quorumglass.rules.v1.Counters.Loss
-	(*Counters_Booking)(nil), // 32: quorumglass.rules.v1.Counters.Booking
-	(*api.Bundle)(nil),       // 33: quorumglass.v1.Bundle
-	(*api.Work)(nil),         // 34: quorumglass.v1.Work
-	(*api.Beat)(nil),         // 35: quorumglass.v1.Beat
-	(*api.Summed)(nil),       // 36: quorumglass.v1.Summed
-	(*api.BoxSignature)(nil), // 37: quorumglass.v1.BoxSignature
-	(*api.Era)(nil),          // 38: quorumglass.v1.Era
-	(*api.LogProof)(nil),     // 39: quorumglass.v1.LogProof
-	(*api.SignedWrite)(nil),  // 40: quorumglass.v1.SignedWrite
-	(*api.Write)(nil),        // 41: quorumglass.v1.Write
-	(*api.Certificate)(nil),  // 42: quorumglass.v1.Certificate
-	(*api.Charter)(nil),      // 43: quorumglass.v1.Charter
-	(*api.Outcome)(nil),      // 44: quorumglass.v1.Outcome
-	(*api.Refusal)(nil),      // 45: quorumglass.v1.Refusal
-	(*api.Hold)(nil),         // 46: quorumglass.v1.Hold
-	(*api.Beacon)(nil),       // 47: quorumglass.v1.Beacon
+	(*Command)(nil),              // 0: quorumglass.rules.v1.Command
+	(*Work)(nil),                 // 1: quorumglass.rules.v1.Work
+	(*Beats)(nil),                // 2: quorumglass.rules.v1.Beats
+	(*Total)(nil),                // 3: quorumglass.rules.v1.Total
+	(*Charter)(nil),              // 4: quorumglass.rules.v1.Charter
+	(*Runs)(nil),                 // 5: quorumglass.rules.v1.Runs
+	(*Past)(nil),                 // 6: quorumglass.rules.v1.Past
+	(*Span)(nil),                 // 7: quorumglass.rules.v1.Span
+	(*Write)(nil),                // 8: quorumglass.rules.v1.Write
+	(*Attestation)(nil),          // 9: quorumglass.rules.v1.Attestation
+	(*Batch)(nil),                // 10: quorumglass.rules.v1.Batch
+	(*Seal)(nil),                 // 11: quorumglass.rules.v1.Seal
+	(*Unreleased)(nil),           // 12: quorumglass.rules.v1.Unreleased
+	(*SealedContest)(nil),        // 13: quorumglass.rules.v1.SealedContest
+	(*Draw)(nil),                 // 14: quorumglass.rules.v1.Draw
+	(*Away)(nil),                 // 15: quorumglass.rules.v1.Away
+	(*Silence)(nil),              // 16: quorumglass.rules.v1.Silence
+	(*Unheard)(nil),              // 17: quorumglass.rules.v1.Unheard
+	(*Swamped)(nil),              // 18: quorumglass.rules.v1.Swamped
+	(*Spell)(nil),                // 19: quorumglass.rules.v1.Spell
+	(*Edition)(nil),              // 20: quorumglass.rules.v1.Edition
+	(*Amended)(nil),              // 21: quorumglass.rules.v1.Amended
+	(*Counters)(nil),             // 22: quorumglass.rules.v1.Counters
+	(*Answer)(nil),               // 23: quorumglass.rules.v1.Answer
+	(*Charter_Ready)(nil),        // 24: quorumglass.rules.v1.Charter.Ready
+	(*Runs_Run)(nil),             // 25: quorumglass.rules.v1.Runs.Run
+	(*Runs_Unreachable)(nil),     // 26: quorumglass.rules.v1.Runs.Unreachable
+	(*Past_Shard)(nil),           // 27: quorumglass.rules.v1.Past.Shard
+	(*Past_Listing)(nil),         // 28: quorumglass.rules.v1.Past.Listing
+	(*Seal_Job)(nil),             // 29: quorumglass.rules.v1.Seal.Job
+	(*Draw_Entry)(nil),           // 30: quorumglass.rules.v1.Draw.Entry
+	(*Amended_Loss)(nil),         // 31: quorumglass.rules.v1.Amended.Loss
+	(*Counters_Loss)(nil),        // 32: quorumglass.rules.v1.Counters.Loss
+	(*Counters_Booking)(nil),     // 33: quorumglass.rules.v1.Counters.Booking
+	(*api.Bundle)(nil),           // 34: quorumglass.v1.Bundle
+	(*api.Work)(nil),             // 35: quorumglass.v1.Work
+	(*api.Beat)(nil),             // 36: quorumglass.v1.Beat
+	(*api.Summed)(nil),           // 37: quorumglass.v1.Summed
+	(*api.BoxSignature)(nil),     // 38: quorumglass.v1.BoxSignature
+	(*api.Era)(nil),              // 39: quorumglass.v1.Era
+	(*api.LogProof)(nil),         // 40: quorumglass.v1.LogProof
+	(*api.SignedWrite)(nil),      // 41: quorumglass.v1.SignedWrite
+	(*api.Write)(nil),            // 42: quorumglass.v1.Write
+	(*api.Certificate)(nil),      // 43: quorumglass.v1.Certificate
+	(*api.Electorate_Limit)(nil), // 44: quorumglass.v1.Electorate.Limit
+	(*api.Charter)(nil),          // 45: quorumglass.v1.Charter
+	(*api.Outcome)(nil),          // 46: quorumglass.v1.Outcome
+	(*api.Refusal)(nil),          // 47: quorumglass.v1.Refusal
+	(*api.Hold)(nil),             // 48: quorumglass.v1.Hold
+	(*api.Beacon)(nil),           // 49: quorumglass.v1.Beacon
 }
 var file_quorumglass_rules_v1_rules_proto_depIdxs = []int32{
 	8,  // 0: quorumglass.rules.v1.Command.write:type_name -> quorumglass.rules.v1.Write
 	10, // 1: quorumglass.rules.v1.Command.batch:type_name -> quorumglass.rules.v1.Batch
 	11, // 2: quorumglass.rules.v1.Command.seal:type_name -> quorumglass.rules.v1.Seal
-	13, // 3: quorumglass.rules.v1.Command.draw:type_name -> quorumglass.rules.v1.Draw
-	14, // 4: quorumglass.rules.v1.Command.away:type_name -> quorumglass.rules.v1.Away
-	19, // 5: quorumglass.rules.v1.Command.edition:type_name -> quorumglass.rules.v1.Edition
-	16, // 6: quorumglass.rules.v1.Command.unheard:type_name -> quorumglass.rules.v1.Unheard
-	17, // 7: quorumglass.rules.v1.Command.swamped:type_name -> quorumglass.rules.v1.Swamped
-	33, // 8: quorumglass.rules.v1.Command.bundle:type_name -> quorumglass.v1.Bundle
+	14, // 3: quorumglass.rules.v1.Command.draw:type_name -> quorumglass.rules.v1.Draw
+	15, // 4: quorumglass.rules.v1.Command.away:type_name -> quorumglass.rules.v1.Away
+	20, // 5: quorumglass.rules.v1.Command.edition:type_name -> quorumglass.rules.v1.Edition
+	17, // 6: quorumglass.rules.v1.Command.unheard:type_name -> quorumglass.rules.v1.Unheard
+	18, // 7: quorumglass.rules.v1.Command.swamped:type_name -> quorumglass.rules.v1.Swamped
+	34, // 8: quorumglass.rules.v1.Command.bundle:type_name -> quorumglass.v1.Bundle
 	2,  // 9: quorumglass.rules.v1.Command.beats:type_name -> quorumglass.rules.v1.Beats
 	3,  // 10: quorumglass.rules.v1.Command.total:type_name -> quorumglass.rules.v1.Total
 	4,  // 11: quorumglass.rules.v1.Command.charter:type_name -> quorumglass.rules.v1.Charter
 	1,  // 12: quorumglass.rules.v1.Command.work:type_name -> quorumglass.rules.v1.Work
-	34, // 13: quorumglass.rules.v1.Work.work:type_name -> quorumglass.v1.Work
+	35, // 13: quorumglass.rules.v1.Work.work:type_name -> quorumglass.v1.Work
 	9,  // 14: quorumglass.rules.v1.Work.attestations:type_name -> quorumglass.rules.v1.Attestation
 	8,  // 15: quorumglass.rules.v1.Work.writes:type_name -> quorumglass.rules.v1.Write
-	35, // 16: quorumglass.rules.v1.Beats.beats:type_name -> quorumglass.v1.Beat
-	36, // 17: quorumglass.rules.v1.Total.summed:type_name -> quorumglass.v1.Summed
-	37, // 18: quorumglass.rules.v1.Total.signatures:type_name -> quorumglass.v1.BoxSignature
+	36, // 16: quorumglass.rules.v1.Beats.beats:type_name -> quorumglass.v1.Beat
+	37, // 17: quorumglass.rules.v1.Total.summed:type_name -> quorumglass.v1.Summed
+	38, // 18: quorumglass.rules.v1.Total.signatures:type_name -> quorumglass.v1.BoxSignature
 	9,  // 19: quorumglass.rules.v1.Total.attestations:type_name -> quorumglass.rules.v1.Attestation
-	38, // 20: quorumglass.rules.v1.Charter.era:type_name -> quorumglass.v1.Era
-	23, // 21: quorumglass.rules.v1.Charter.ready:type_name -> quorumglass.rules.v1.Charter.Ready
-	39, // 22: quorumglass.rules.v1.Charter.records:type_name -> quorumglass.v1.LogProof
-	24, // 23: quorumglass.rules.v1.Runs.runs:type_name -> quorumglass.rules.v1.Runs.Run
-	25, // 24: quorumglass.rules.v1.Runs.unreachable:type_name -> quorumglass.rules.v1.Runs.Unreachable
+	39, // 20: quorumglass.rules.v1.Charter.era:type_name -> quorumglass.v1.Era
+	24, // 21: quorumglass.rules.v1.Charter.ready:type_name -> quorumglass.rules.v1.Charter.Ready
+	40, // 22: quorumglass.rules.v1.Charter.records:type_name -> quorumglass.v1.LogProof
+	25, // 23: quorumglass.rules.v1.Runs.runs:type_name -> quorumglass.rules.v1.Runs.Run
+	26, // 24: quorumglass.rules.v1.Runs.unreachable:type_name -> quorumglass.rules.v1.Runs.Unreachable
 	7,  // 25: quorumglass.rules.v1.Past.unserved:type_name -> quorumglass.rules.v1.Span
 	7,  // 26: quorumglass.rules.v1.Past.jams:type_name -> quorumglass.rules.v1.Span
-	26, // 27: quorumglass.rules.v1.Past.shards:type_name -> quorumglass.rules.v1.Past.Shard
-	27, // 28: quorumglass.rules.v1.Past.listings:type_name -> quorumglass.rules.v1.Past.Listing
-	40, // 29: quorumglass.rules.v1.Write.signed:type_name -> quorumglass.v1.SignedWrite
+	27, // 27: quorumglass.rules.v1.Past.shards:type_name -> quorumglass.rules.v1.Past.Shard
+	28, // 28: quorumglass.rules.v1.Past.listings:type_name -> quorumglass.rules.v1.Past.Listing
+	41, // 29: quorumglass.rules.v1.Write.signed:type_name -> quorumglass.v1.SignedWrite
 	9,  // 30: quorumglass.rules.v1.Write.attestations:type_name -> quorumglass.rules.v1.Attestation
-	41, // 31: quorumglass.rules.v1.Write.write:type_name -> quorumglass.v1.Write
-	42, // 32: quorumglass.rules.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
-	28, // 33: quorumglass.rules.v1.Seal.jobs:type_name -> quorumglass.rules.v1.Seal.Job
-	29, // 34: quorumglass.rules.v1.Draw.entries:type_name -> quorumglass.rules.v1.Draw.Entry
-	15, // 35: quorumglass.rules.v1.Away.silences:type_name -> quorumglass.rules.v1.Silence
-	9,  // 36: quorumglass.rules.v1.Silence.attestation:type_name -> quorumglass.rules.v1.Attestation
-	18, // 37: quorumglass.rules.v1.Swamped.spells:type_name -> quorumglass.rules.v1.Spell
-	9,  // 38: quorumglass.rules.v1.Spell.attestation:type_name -> quorumglass.rules.v1.Attestation
-	9,  // 39: quorumglass.rules.v1.Edition.attestations:type_name -> quorumglass.rules.v1.Attestation
-	43, // 40: quorumglass.rules.v1.Amended.charter:type_name -> quorumglass.v1.Charter
-	30, // 41: quorumglass.rules.v1.Amended.losses:type_name -> quorumglass.rules.v1.Amended.Loss
-	31, // 42: quorumglass.rules.v1.Counters.losses:type_name -> quorumglass.rules.v1.Counters.Loss
-	32, // 43: quorumglass.rules.v1.Counters.bookings:type_name -> quorumglass.rules.v1.Counters.Booking
-	44, // 44: quorumglass.rules.v1.Answer.outcome:type_name -> quorumglass.v1.Outcome
-	45, // 45: quorumglass.rules.v1.Answer.refusal:type_name -> quorumglass.v1.Refusal
-	9,  // 46: quorumglass.rules.v1.Charter.Ready.attestation:type_name -> quorumglass.rules.v1.Attestation
-	35, // 47: quorumglass.rules.v1.Runs.Run.beat:type_name -> quorumglass.v1.Beat
-	7,  // 48: quorumglass.rules.v1.Past.Shard.out:type_name -> quorumglass.rules.v1.Span
-	7,  // 49: quorumglass.rules.v1.Past.Shard.crowded:type_name -> quorumglass.rules.v1.Span
-	7,  // 50: quorumglass.rules.v1.Past.Shard.idle:type_name -> quorumglass.rules.v1.Span
-	46, // 51: quorumglass.rules.v1.Seal.Job.holds:type_name -> quorumglass.v1.Hold
-	47, // 52: quorumglass.rules.v1.Draw.Entry.beacon:type_name -> quorumglass.v1.Beacon
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	42, // 31: quorumglass.rules.v1.Write.write:type_name -> quorumglass.v1.Write
+	43, // 32: quorumglass.rules.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
+	29, // 33: quorumglass.rules.v1.Seal.jobs:type_name -> quorumglass.rules.v1.Seal.Job
+	44, // 34: quorumglass.rules.v1.SealedContest.limits:type_name -> quorumglass.v1.Electorate.Limit
+	30, // 35: quorumglass.rules.v1.Draw.entries:type_name -> quorumglass.rules.v1.Draw.Entry
+	16, // 36: quorumglass.rules.v1.Away.silences:type_name -> quorumglass.rules.v1.Silence
+	9,  // 37: quorumglass.rules.v1.Silence.attestation:type_name -> quorumglass.rules.v1.Attestation
+	19, // 38: quorumglass.rules.v1.Swamped.spells:type_name -> quorumglass.rules.v1.Spell
+	9,  // 39: quorumglass.rules.v1.Spell.attestation:type_name -> quorumglass.rules.v1.Attestation
+	9,  // 40: quorumglass.rules.v1.Edition.attestations:type_name -> quorumglass.rules.v1.Attestation
+	45, // 41: quorumglass.rules.v1.Amended.charter:type_name -> quorumglass.v1.Charter
+	31, // 42: quorumglass.rules.v1.Amended.losses:type_name -> quorumglass.rules.v1.Amended.Loss
+	32, // 43: quorumglass.rules.v1.Counters.losses:type_name -> quorumglass.rules.v1.Counters.Loss
+	33, // 44: quorumglass.rules.v1.Counters.bookings:type_name -> quorumglass.rules.v1.Counters.Booking
+	46, // 45: quorumglass.rules.v1.Answer.outcome:type_name -> quorumglass.v1.Outcome
+	47, // 46: quorumglass.rules.v1.Answer.refusal:type_name -> quorumglass.v1.Refusal
+	9,  // 47: quorumglass.rules.v1.Charter.Ready.attestation:type_name -> quorumglass.rules.v1.Attestation
+	36, // 48: quorumglass.rules.v1.Runs.Run.beat:type_name -> quorumglass.v1.Beat
+	7,  // 49: quorumglass.rules.v1.Past.Shard.out:type_name -> quorumglass.rules.v1.Span
+	7,  // 50: quorumglass.rules.v1.Past.Shard.crowded:type_name -> quorumglass.rules.v1.Span
+	7,  // 51: quorumglass.rules.v1.Past.Shard.idle:type_name -> quorumglass.rules.v1.Span
+	48, // 52: quorumglass.rules.v1.Seal.Job.holds:type_name -> quorumglass.v1.Hold
+	49, // 53: quorumglass.rules.v1.Draw.Entry.beacon:type_name -> quorumglass.v1.Beacon
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_rules_v1_rules_proto_init() }
@@ -2633,7 +2730,7 @@ func file_quorumglass_rules_v1_rules_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_rules_v1_rules_proto_rawDesc), len(file_quorumglass_rules_v1_rules_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -257,7 +257,7 @@ class Delivery {
 
   /** @param {Fate} fate */
   #outcome(fate) {
-    if (fate === "revoked") throw provedRefusal("Revoked", "this pass has been revoked");
+    if (fate === "revoked") throw provedRefusal("Revoked", `this pass has been revoked${this.#route.spec.electorate ? ", or its member has voted in another constituency" : ""}`);
     if (fate === "full") throw provedRefusal("OverWeight", `poll ${this.#parcel.voter.poll} cannot count any more voters, or so much more weight`);
     if (fate === "ended") throw this.#ended();
     return fate;

@@ -1,0 +1,98 @@
+package rules_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
+)
+
+// worldOfSixth is [worldOfContests] in edition 6.
+func worldOfSixth(t *testing.T) *world {
+	w := worldOfContests(t, 5)
+	w.must(beginEdition(rules.SixthEdition))
+	return w
+}
+
+// seatOf opens a contest of some regions, which closes so long after the usual time.
+func (w *world) seatOf(later time.Duration, regions ...uint32) uint64 {
+	spec := w.contest()
+	spec.Electorate.Limits, spec.Changes, spec.MaySetAside = []*api.Electorate_Limit{{Groups: regions}}, 1, true
+	spec.ClosesMs += later.Milliseconds()
+	return w.keyed(spec)
+}
+
+func (w *world) wantSealedContests(want int) {
+	w.t.Helper()
+	w.require(len(w.disk.saved().SealedContests) == want, "%d sealed contests are kept, not %d", len(w.disk.saved().SealedContests), want)
+}
+
+const north, south, east = 0, 1, 2
+
+func TestNobodyVotesInTwoConstituencies(t *testing.T) {
+	w := worldOfSixth(t)
+	inNorth, inSouth, inBoth := w.seatOf(0, north), w.seatOf(0, south), w.seatOf(0, north, south)
+	atLarge := w.specV3()
+	atLarge.Roll, atLarge.Breakdowns = 1, regionsAndGrades
+	forAll := w.keyed(atLarge)
+
+	w.expectVerdicts(w.bundle("a", rowIn(inNorth, 1, north), rowIn(inSouth, 1, south), rowIn(inSouth, 2, south)), "", "Revoked", "")
+	if refused := w.log[len(w.log)-2].GetRefused().GetRevoked(); len(refused) != 1 || refused[0].Job != inSouth || refused[0].Cell != south {
+		t.Errorf("the log proves the refusal of %v", refused)
+	}
+	w.expectVerdicts(w.bundle("a", rowIn(inNorth, 2, north), rowIn(inBoth, 1, south), rowIn(forAll, 1, south)), "Revoked", "Revoked", "")
+	// Another grade is in the same contests, and a refused pass has not used up its voter's turn.
+	w.expectVerdicts(w.bundle("a", rowIn(inBoth, 1, seniorNorth), rowIn(inBoth, 3, north)), "", "")
+	// One who has voted only where both regions may can still be moved, and one who has voted can change that vote.
+	change := rowIn(inNorth, 1, north)
+	change.Turn = 1
+	w.expectVerdicts(w.bundle("a", change, rowIn(inSouth, 3, south)), "", "")
+	// A new link is no way round it.
+	w.must(w.changeRoll("alice", raising(1, 0, 1, 1)))
+	w.expectVerdicts(w.bundle("a", ofGeneration(1, rowIn(inSouth, 1, south))), "Revoked")
+
+	w.passTo(inNorth, time.Minute, "a", "b")
+	w.wantSealedContests(0)
+}
+
+func TestARefusalOutlastsTheOtherContestButALaterMoveDoesNot(t *testing.T) {
+	for name, end := range map[string]func(w *world, id uint64){
+		"closed":    func(w *world, id uint64) { w.passTo(id, 0) },
+		"sealed":    func(w *world, id uint64) { w.passTo(id, time.Second, "a", "b") },
+		"counted":   func(w *world, id uint64) { w.passTo(id, time.Second, "a", "b"); w.decrypt(id) },
+		"set aside": func(w *world, id uint64) { w.must(w.cancel("alice", id)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := worldOfSixth(t)
+			inNorth, inSouth := w.seatOf(0, north), w.seatOf(time.Minute, south)
+			w.expectVerdicts(w.bundle("a", rowIn(inNorth, 999, north)), "")
+			if name != "set aside" {
+				w.expectVerdicts(w.bundle("a", rowIn(inNorth, 2, north)), "")
+			}
+			end(w, inNorth)
+			w.expectVerdicts(w.bundle("a", rowIn(inSouth, 3, south), rowIn(inSouth, 999, south)), "", "Revoked")
+			w.pass(time.Millisecond)
+			inEast := w.seatOf(0, east) // which was never open beside it
+			w.expectVerdicts(w.bundle("a", rowIn(inEast, 2, east)), "")
+
+			w.must(w.changeRoll("alice", raising(1, 0, 999, 1)))
+			w.expectVerdicts(w.bundle("a", ofGeneration(1, rowIn(inSouth, 999, south))), "")
+			w.passTo(inSouth, 2*time.Minute, "a", "b")
+			w.wantSealedContests(0)
+		})
+	}
+}
+
+func TestOnlyEdition6LooksAtOtherContests(t *testing.T) {
+	w := worldOfContests(t, 5)
+	inNorth, inSouth := w.seatOf(0, north), w.seatOf(time.Minute, south)
+	for serial := range uint32(2) {
+		w.expectVerdicts(w.bundle("a", rowIn(inNorth, serial, north)), "")
+	}
+	w.expectVerdicts(w.bundle("a", rowIn(inSouth, 0, south)), "")
+	w.must(beginEdition(rules.SixthEdition))
+	w.expectVerdicts(w.bundle("a", rowIn(inSouth, 1, south)), "Revoked")
+	w.passTo(inNorth, time.Second, "a", "b")
+	w.wantSealedContests(1)
+}
