@@ -47,3 +47,17 @@ func TestAReplicaOnAThinLinkCatchesUp(t *testing.T) {
 	}
 	c.check()
 }
+
+// On a quick link the chunks grow until they nearly fill a frame.
+func TestAReplicaCopiesTheWidestChunks(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.leader()
+	c.stop(2)
+	c.write(0, 40, 500_000)
+	c.start(2)
+	if !c.serves(2, 2*time.Minute) {
+		t.Fatalf("it is %s", c.processes[2].Status().Waiting)
+	}
+	c.check()
+}

@@ -16,6 +16,10 @@ import (
 const (
 	chunkRetry    = 400 * time.Millisecond
 	answerTimeout = 3 * time.Second
+	// Each chunk takes a round trip and a sync. One of Config.MessageBytes at a time would be slower than a rush
+	// fills the log, so they widen while they come within quickChunk. The widest still fits a frame.
+	maxChunkWidth = 7
+	quickChunk    = 500 * time.Millisecond
 )
 
 // beginCopying fetches the blobs beside the log, since neither needs the other.
@@ -29,7 +33,7 @@ func (n *Node) beginCopying() {
 
 func (n *Node) copyFrom(index uint64) {
 	n.enter(copyingLog)
-	n.gate.copyAfter = index
+	n.gate.copyAfter, n.gate.copiedAt = index, n.now.Mono
 	n.gate.waiting = fmt.Sprintf("copying the log from replica %d", n.gate.source+1)
 	n.copyLog()
 }
@@ -47,7 +51,7 @@ func (n *Node) copyLog() {
 	case n.now.Mono >= g.retryAt:
 		// The source sends a whole chunk for each request, so the pause doubles.
 		g.retryAt = n.now.Mono + max(chunkRetry, n.now.Mono-g.since)
-		request := &peerpb.LogRequest{Id: g.request, After: g.copyAfter}
+		request := &peerpb.LogRequest{Id: g.request, After: g.copyAfter, Width: g.width}
 		n.send(g.source, &peerpb.Control{Kind: &peerpb.Control_LogRequest{LogRequest: request}})
 	}
 }
@@ -139,7 +143,10 @@ func (n *Node) sendLogChunk(to int, request *peerpb.LogRequest) {
 	}
 	l := n.log
 	after := min(max(request.GetAfter(), l.base.Index), l.last.Index)
-	previous, entries, err := l.offer(after, n.applied.Index, n.cfg.MessageBytes)
+	width := min(max(request.GetWidth(), 1), maxChunkWidth)
+	previous, entries, err := l.offer(after, n.applied.Index, uint64(width)*n.cfg.MessageBytes)
+	// A frame's memory has room for no more entries than a message of the shortest.
+	entries = entries[:min(uint64(len(entries)), max(1, n.cfg.MessageBytes/EntrySize(nil)))]
 	chunk := &peerpb.LogChunk{Id: request.GetId(), Committed: n.handed.Index}
 	if err == nil { // or else it shows no log at all, and the asker goes to another
 		chunk.Last, chunk.Previous, chunk.Compacted = l.last.wire(), previous.wire(), after == l.base.Index
@@ -178,6 +185,7 @@ func (n *Node) receiveLogChunk(from int, chunk *peerpb.LogChunk) {
 	case err != nil:
 		n.fail(err)
 	case held:
+		g.width = nextWidth(g.width, n.now.Mono-g.copiedAt)
 		n.merge(previous, entries)
 	case previous.Index == n.applied.Index:
 		n.restartGate(fmt.Sprintf("replica %d contradicts entry %d, which was applied here", g.source+1, previous.Index))
@@ -187,6 +195,14 @@ func (n *Node) receiveLogChunk(from int, chunk *peerpb.LogChunk) {
 		// The logs part somewhere after the last entry known to be committed.
 		n.copyFrom(n.applied.Index)
 	}
+}
+
+// nextWidth narrows the chunks again on a slow link, where all else from the source waits behind them.
+func nextWidth(width uint32, took time.Duration) uint32 {
+	if took > quickChunk {
+		return width / 2
+	}
+	return min(2*max(width, 1), maxChunkWidth)
 }
 
 // passOver goes on with another source, or gives this attempt up if none is left.

@@ -699,9 +699,11 @@ func (x *Status) GetServed() bool {
 }
 
 type LogRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	After uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	// How many times the usual length the chunk may have. Zero is one. Version 4.0 passes over it.
+	Width         uint32 `protobuf:"varint,3,opt,name=width,proto3" json:"width,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -746,6 +748,13 @@ func (x *LogRequest) GetId() uint64 {
 func (x *LogRequest) GetAfter() uint64 {
 	if x != nil {
 		return x.After
+	}
+	return 0
+}
+
+func (x *LogRequest) GetWidth() uint32 {
+	if x != nil {
+		return x.Width
 	}
 	return 0
 }
@@ -1182,11 +1191,12 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\aapplied\x18\v \x01(\v2\x1d.quorumglass.peer.v1.PositionR\aapplied\x12\x16\n" +
 	"\x06leaves\x18\f \x01(\x04R\x06leaves\x12:\n" +
 	"\tleaves_by\x18\r \x01(\v2\x1d.quorumglass.peer.v1.PositionR\bleavesBy\x12\x16\n" +
-	"\x06served\x18\x0e \x01(\bR\x06served\"2\n" +
+	"\x06served\x18\x0e \x01(\bR\x06served\"H\n" +
 	"\n" +
 	"LogRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"\xfa\x01\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
+	"\x05width\x18\x03 \x01(\rR\x05width\"\xfa\x01\n" +
 	"\bLogChunk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
 	"\x04last\x18\x02 \x01(\v2\x1d.quorumglass.peer.v1.PositionR\x04last\x129\n" +
