@@ -71,8 +71,9 @@ func (l *loop) apply(applies []core.Apply) event {
 }
 
 func (r *Replica) execute(entries []Entry, through core.Progress) ([]any, error) {
-	tx := &Tx{Batch: r.store.DB().NewIndexedBatch()}
-	defer tx.Close()
+	batch, end := r.store.Begin()
+	defer end()
+	tx := &Tx{Batch: batch}
 	if len(entries) == 0 {
 		r.store.Commit(tx.Batch, through)
 		return nil, nil

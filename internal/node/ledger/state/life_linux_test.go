@@ -5,6 +5,8 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
+	"reflect"
 	"runtime"
 	"runtime/pprof"
 	"slices"
@@ -24,6 +26,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/authority"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
@@ -55,10 +58,10 @@ func BenchmarkAPollsLife(b *testing.B) {
 	r.timed("seal", 1, append([]*rulespb.Command{r.beats()}, make([]*rulespb.Command, r.polls/2000)...))
 
 	value := make([]byte, must(records.ParamsOf(bfv.Standard, 1, r.record(1).Spec())).ShareValueSize())
-	r.timed("total", 64, r.each(func(id uint64) *rulespb.Command { return r.summed(id, value) }))
-	r.timed("shares", 16, r.carried(func(id uint64, name []byte) *api.Write {
+	r.timed("total", 64, shuffled(r.each(func(id uint64) *rulespb.Command { return r.summed(id, value) })))
+	r.timed("shares", 16, shuffled(r.carried(func(id uint64, name []byte) *api.Write {
 		return &api.Write{Action: &api.Write_GiveShare{GiveShare: &api.GiveShare{Job: id, Value: value, ProofHash: hashOf(fmt.Sprint(id, name))}}}
-	}))
+	})))
 	if last := r.record(uint64(r.polls)); last.Stage != api.Stage_STAGE_COMPLETE {
 		b.Fatalf("the last poll is %s", last.Stage.Name())
 	}
@@ -79,6 +82,12 @@ func BenchmarkBundles(b *testing.B) {
 		}
 		return r.bundle(some...)
 	}))
+}
+
+// shuffled is for the close, since polls do not end in the order of their numbers.
+func shuffled(commands []*rulespb.Command) []*rulespb.Command {
+	rand.New(rand.NewPCG(1, 2)).Shuffle(len(commands), reflect.Swapper(commands))
+	return commands
 }
 
 func gatewayName(number int) string { return "gateway" + "+++++++"[:number] }
@@ -260,8 +269,13 @@ func (r *rush) play(groups [][]replica.Entry) {
 		}
 	}()
 	for entries := range logged {
-		for _, result := range r.machine.apply(entries...) {
-			if result.Err != nil || slices.ContainsFunc(result.Verdicts, func(reason api.Reason) bool { return reason != 0 }) {
+		batch, end := r.store.Begin()
+		answers := must(r.machine.Apply(&replica.Tx{Batch: batch}, entries))
+		r.store.Commit(batch, core.Progress{})
+		end()
+		r.machine.Applied()
+		for _, answer := range answers {
+			if result := answer.(rules.Result); result.Err != nil || slices.ContainsFunc(result.Verdicts, func(reason api.Reason) bool { return reason != 0 }) {
 				r.b.Error(result.Err, result.Verdicts)
 			}
 		}
