@@ -34,6 +34,7 @@ type intake struct {
 	detours  Detours
 	offers   offers
 	convoys  convoys
+	trail    trail
 
 	latestEdition uint32
 }

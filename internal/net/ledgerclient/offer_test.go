@@ -112,6 +112,39 @@ func TestTotalsInCompanyPassOverASlowLeaderOneReplicaAtATime(t *testing.T) {
 	})
 }
 
+func TestTotalsInCompanyStayWithTheLeaderWhileTheLogIsOnlyLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		replicas := []*offeree{{}, {}}
+		var servers []hedge.Server
+		for i, replica := range replicas {
+			mux := http.NewServeMux()
+			mux.Handle(apiconnect.NewIntakeServiceHandler(replica))
+			mux.Handle(apiconnect.NewLedgerServiceHandler(ledByTheFirst{}))
+			servers = append(servers, hedge.Server{URL: fmt.Sprint("http://replica-", i), Client: &http.Client{Transport: inMemory{mux}}})
+		}
+		c := (&Client{direct: true}).connect(network, servers, time.Minute)
+		defer c.Close()
+		c.noteLeader(0)
+
+		const late = 10 * time.Second
+		ctx, cancel := context.WithTimeout(t.Context(), 2*late)
+		defer cancel()
+		var offers sync.WaitGroup
+		began := time.Now()
+		for range 2 {
+			offers.Go(func() { c.OfferTotal(ctx, new(api.SubmitTotalRequest)) })
+		}
+		for ; ctx.Err() == nil; time.Sleep(time.Second) {
+			c.NoteLeaf(c.Now().Add(-late).UnixMilli())
+		}
+		offers.Wait()
+		if got := replicas[1].first.Sub(began); got < late || got > late+2*sealPatience {
+			t.Errorf("with a log that is %v late, a follower had a total after %v", late, got)
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
 type ledByTheFirst struct {
 	apiconnect.UnimplementedLedgerServiceHandler
 }

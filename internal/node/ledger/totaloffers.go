@@ -97,7 +97,7 @@ func (n *node) takeTotals(ctx context.Context, requests []*api.SubmitTotalReques
 		if o := needed[i]; !holds {
 			o.err = api.Refuse(api.Reason_REASON_BAD_CERTIFICATE, "the box of keeper %d did not sign this", o.Signature.Keeper)
 		} else if total, data := n.gather(o); total != nil {
-			commits.Go(func() { o.err = n.logTotal(o, total, data) })
+			commits.Go(func() { o.err = n.logTotal(o, total, data, inCompany) })
 		}
 	}
 	commits.Wait()
@@ -161,12 +161,18 @@ func (n *node) gather(o *totalOffer) (*rulespb.Total, []byte) {
 }
 
 // logTotal lets the boxes beyond Q join the first attempt, which therefore outlives its own caller.
-func (n *node) logTotal(o *totalOffer, total *rulespb.Total, data []byte) error {
+func (n *node) logTotal(o *totalOffer, total *rulespb.Total, data []byte, inCompany bool) error {
 	_, err, _ := n.inFlight.Do(string(o.claim.Message), func() (any, error) {
 		n.totals.logging.Store(o.record.Id, nil)
 		defer n.totals.logging.Delete(o.record.Id)
 		work, cancel := context.WithTimeout(n.life, writeTimeout)
 		defer cancel()
+		// Boxes in a rush turn to a follower when the log is late. The leader has then often logged the total already.
+		if inCompany && !n.leads() {
+			if err := n.barrier(work); err != nil || !awaitsTotal(n.state.Hub().Open(o.record.Id).Job) {
+				return nil, err
+			}
+		}
 		err := n.commitTotal(work, o.record, total, data)
 		if err == nil {
 			n.totals.brought.Forget(o.record.Id)

@@ -43,6 +43,7 @@ type Boxes interface {
 type Ledger interface {
 	SendWork(ctx context.Context, request *api.SubmitWorkRequest, try int) ([]api.Reason, error)
 	Now() time.Time
+	LogIsComing(until time.Time) bool
 }
 
 // Config describes a carrier in one era. Every field must be set.

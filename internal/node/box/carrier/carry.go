@@ -145,8 +145,11 @@ func (c *Carrier) deliver(ctx context.Context, l *lane, p parcel) error {
 		if landed.err != nil {
 			sleep.Wake(p.progress.stuck)
 		}
-		if settled, err := awaitLog(ctx, c.cfg.Holder, p.Piece, time.After(next.pause), new(time.Time)); settled {
-			return err
+		answered := c.cfg.Ledger.Now()
+		for waits := true; waits; waits = landed.err == nil && !landed.verdict.Retryable() && c.cfg.Ledger.LogIsComing(answered) {
+			if settled, err := awaitLog(ctx, c.cfg.Holder, p.Piece, time.After(next.pause), new(time.Time)); settled {
+				return err
+			}
 		}
 		if next.final {
 			return next.verdict

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/boxclient"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
@@ -209,6 +210,25 @@ func TestPiecesThatTheLedgerRefusesMakeNoLaneSlow(t *testing.T) {
 		for _, verdict := range verdicts {
 			<-verdict
 		}
+	})
+}
+
+func TestWorkIsNotSentAgainWhileTheLogHasYetToReachIt(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		r.logTrails.Store(true)
+		r.ledger = func(_ *api.SubmitWorkRequest, try int) ([]api.Reason, error) {
+			if try == 0 {
+				return make([]api.Reason, 1), nil // and it is never logged
+			}
+			return nil, nil
+		}
+		verdict := r.send(r.piece(r.open(decrypting, nil), 1, "a"), nil)
+		time.Sleep(4 * intake.WorkLag)
+		if commands, _ := r.sent(); len(commands) != 1 {
+			t.Errorf("a ledger that is only late was sent %d commands", len(commands))
+		}
+		r.logTrails.Store(false)
+		r.wantTaken(verdict)
 	})
 }
 

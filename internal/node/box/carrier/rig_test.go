@@ -33,7 +33,7 @@ const (
 
 // A rig is keeper 1's carrier, among stand-ins for its holder, two other boxes and the ledger. Every poll has one committee.
 type rig struct {
-	inLine atomic.Bool
+	inLine, logTrails atomic.Bool
 	*Carrier
 	t *testing.T
 
@@ -248,6 +248,8 @@ func (r *rig) Proof(_ context.Context, _ uint64, member uint32, _ []byte) ([]byt
 func (r *rig) Trusts([]byte) bool                  { return true }
 func (r *rig) Now() time.Time                      { return time.Now() }
 func (r *rig) Key(keeper uint32) ed25519.PublicKey { return keyfile.Public(keyOf("box", int(keeper))) }
+
+func (r *rig) LogIsComing(time.Time) bool { return r.logTrails.Load() }
 
 func (r *rig) StoreWork(ctx context.Context, keeper uint32, _ bool, request *api.StoreWorkRequest) (*api.StoreWorkResponse, error) {
 	r.mu.Lock()
