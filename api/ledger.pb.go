@@ -1947,7 +1947,7 @@ type WatchJobsResponse struct {
 	// For or_news. If one response of a stream has it, all do.
 	News *LogNews `protobuf:"bytes,400,opt,name=news,proto3" json:"news,omitempty"`
 	// Set in a rush, if the request has listens_at_boxes: see MemberService. News of a total may then wait for up
-	// to 2 s, even for a member that is needed. What was kept back, and all that follows it, has no proof or total.
+	// to 1.5 s, even for a member that is needed. It and all later news may come with no proof or total.
 	LeftToBoxes   bool `protobuf:"varint,20,opt,name=left_to_boxes,json=leftToBoxes,proto3" json:"left_to_boxes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3270,7 +3270,9 @@ type WatchJobsResponse_Update struct {
 	Job   *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
 	Total []byte                 `protobuf:"bytes,2,opt,name=total,proto3" json:"total,omitempty"`
 	// As in GetJobResponse.
-	Proof         *LogProof `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof *LogProof `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
+	// With left_to_boxes: the job seems stuck, so the member should not wait for its box or for other members.
+	Called        bool `protobuf:"varint,20,opt,name=called,proto3" json:"called,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3324,6 +3326,13 @@ func (x *WatchJobsResponse_Update) GetProof() *LogProof {
 		return x.Proof
 	}
 	return nil
+}
+
+func (x *WatchJobsResponse_Update) GetCalled() bool {
+	if x != nil {
+		return x.Called
+	}
+	return false
 }
 
 var File_quorumglass_v1_ledger_proto protoreflect.FileDescriptor
@@ -3485,7 +3494,7 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\tWatchPart\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12\x19\n" +
-	"\bbegan_at\x18\x03 \x01(\x04R\abeganAt\"\x95\x04\n" +
+	"\bbegan_at\x18\x03 \x01(\x04R\abeganAt\"\xae\x04\n" +
 	"\x11WatchJobsResponse\x12B\n" +
 	"\aupdates\x18\x01 \x03(\v2(.quorumglass.v1.WatchJobsResponse.UpdateR\aupdates\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x16\n" +
@@ -3497,11 +3506,12 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\taddresses\x18\b \x03(\tR\taddresses\x12-\n" +
 	"\x04part\x18\t \x01(\v2\x19.quorumglass.v1.WatchPartR\x04part\x12,\n" +
 	"\x04news\x18\x90\x03 \x01(\v2\x17.quorumglass.v1.LogNewsR\x04news\x12\"\n" +
-	"\rleft_to_boxes\x18\x14 \x01(\bR\vleftToBoxes\x1au\n" +
+	"\rleft_to_boxes\x18\x14 \x01(\bR\vleftToBoxes\x1a\x8d\x01\n" +
 	"\x06Update\x12%\n" +
 	"\x03job\x18\x01 \x01(\v2\x13.quorumglass.v1.JobR\x03job\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\fR\x05total\x12.\n" +
-	"\x05proof\x18\x03 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\"p\n" +
+	"\x05proof\x18\x03 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\x12\x16\n" +
+	"\x06called\x18\x14 \x01(\bR\x06called\"p\n" +
 	"\x10AwaitNeedRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12+\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x15.quorumglass.v1.StageR\x05stageJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05R\x06memberR\tsignature\":\n" +
