@@ -65,6 +65,9 @@ func (o *openJobs) put(update Update) {
 	if delete(o.brief, job.Id); !job.Stage.Final() && job.Spec().GetDecryptWindowMs() < BriefWindow.Milliseconds() {
 		o.brief[job.Id] = true
 	}
+	if before.GetDrawn() != nil && !job.Stage.Final() && len(before.Moves) == len(job.Moves) {
+		return // the indexes below have it already
+	}
 	if roll := job.Spec().GetRoll(); roll != 0 {
 		noteRoll(o.byRoll, roll, job.Id)
 	}
