@@ -8,6 +8,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 )
 
+// flushesPerMerge is how many flushes may overlap before they are merged into the level below. Polls end in no order, so each
+// merge in a rush rewrites all the totals and records so far. Pebble's default is 2 (journal/what-every-signer-does.md).
+const flushesPerMerge = 8
+
 func (s *Store) pebbleOptions() *pebble.Options {
 	options := &pebble.Options{
 		FS:                          &tableSyncer{Disk: s.cfg.Disk},
@@ -15,6 +19,7 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		CacheSize:                   192 << 20, // the memtables are taken out of it
 		MemTableSize:                32 << 20,
 		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       2 * flushesPerMerge,
 		L0StopWritesThreshold:       100,
 		LBaseMaxBytes:               512 << 20,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
