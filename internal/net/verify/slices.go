@@ -136,7 +136,7 @@ func (v *Verifier) summed(ctx context.Context, job *api.Job) (*summed, error) {
 			return nil, 0, err
 		}
 		return v.sum(ctx, job, jobContext, func(work func() error) error {
-			return v.pool.DoBy(ctx, sched.Urgent, time.UnixMilli(job.EndsMs()), work)
+			return v.pool.DoFor(ctx, sched.Urgent, time.UnixMilli(job.EndsMs()), job.Id, work)
 		})
 	})
 }

@@ -148,6 +148,8 @@ type Proof struct {
 	// Class is how urgent the check is, and Deadline when its job fails without it.
 	Class    sched.Class
 	Deadline time.Time
+	// Poll is the job's number, which orders checks that have one deadline.
+	Poll uint64
 	// Memory is about what Check takes, if that can be much.
 	Memory int64
 	// Check takes milliseconds of one processor, and waits for nothing.
@@ -161,7 +163,7 @@ const checkingBudget, summingBudget = 640 << 20, 128 << 20
 
 // InTurn calls work, which may check a proof, once there is memory and a processor for that.
 func (v *Verifier) InTurn(ctx context.Context, proof Proof, work func() error) error {
-	return v.room.Do(ctx, proof.Memory, func() error { return v.pool.DoBy(ctx, proof.Class, proof.Deadline, work) })
+	return v.room.Do(ctx, proof.Memory, func() error { return v.pool.DoFor(ctx, proof.Class, proof.Deadline, proof.Poll, work) })
 }
 
 // Dealing gathers what it takes to check a member's dealing.
@@ -181,7 +183,7 @@ func (v *Verifier) Dealing(ctx context.Context, job *api.Job, member int, dealin
 	check := func() error { return records.Refusal(jobContext.VerifyDealing(member, keys, dealing)) }
 	slicesHash := sha256.Sum256(records.SliceHashes(parts.Slices))
 	return Proof{
-		Class: sched.Bulk, Deadline: time.UnixMilli(records.KeyedBy(job)), Memory: jobContext.Params().DealingMemory(),
+		Class: sched.Bulk, Deadline: time.UnixMilli(records.KeyedBy(job)), Poll: job.Id, Memory: jobContext.Params().DealingMemory(),
 		Check: check, KeyPart: parts.KeyPart, SlicesHash: slicesHash[:],
 	}, err
 }
@@ -226,7 +228,7 @@ func (v *Verifier) Share(ctx context.Context, job *api.Job, read TotalReader, me
 	check := func() error {
 		return records.Refusal(verifier.VerifyAnswer(total, records.WholeShare(params, total, share.Value, share.Proof)))
 	}
-	return Proof{Class: sched.Urgent, Deadline: time.UnixMilli(job.EndsMs()), Check: check}, err
+	return Proof{Class: sched.Urgent, Deadline: time.UnixMilli(job.EndsMs()), Poll: job.Id, Check: check}, err
 }
 
 // Release gathers what it takes to check the release of a locked job.

@@ -69,7 +69,13 @@ func (s *Scheduler) Do(ctx context.Context, class Class, work func() error) erro
 
 // DoBy is Do for work that has a deadline.
 func (s *Scheduler) DoBy(ctx context.Context, class Class, deadline time.Time, work func() error) error {
-	t := &task{class: class, deadline: deadline, start: make(chan struct{})}
+	return s.DoFor(ctx, class, deadline, 0, work)
+}
+
+// DoFor is DoBy for a part of one poll's work, of which other nodes do the other parts. Polls that close together have one
+// deadline. If each node took them as they came, all would be half done together, so the poll with the lowest number goes first.
+func (s *Scheduler) DoFor(ctx context.Context, class Class, deadline time.Time, poll uint64, work func() error) error {
+	t := &task{class: class, deadline: deadline, poll: poll, start: make(chan struct{})}
 	s.mu.Lock()
 	s.arrivals++
 	t.arrival = s.arrivals
@@ -117,6 +123,7 @@ const started = -1
 type task struct {
 	class    Class
 	deadline time.Time
+	poll     uint64
 	arrival  uint64
 	index    int
 	start    chan struct{}
@@ -132,6 +139,8 @@ func (q queue) Less(i, j int) bool {
 		return a.class < b.class
 	case !a.deadline.Equal(b.deadline):
 		return a.deadline.Before(b.deadline)
+	case a.poll != b.poll:
+		return a.poll < b.poll
 	default:
 		return a.arrival < b.arrival
 	}

@@ -116,3 +116,24 @@ func TestMemoryIsKeptOnlyForWorkThatIsDueSoon(t *testing.T) {
 		})
 	}
 }
+
+func TestPollsWithOneDeadlineGoByNumber(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, busy := New(1, func(int) {}), make(chan struct{})
+		go s.Do(t.Context(), Urgent, func() error { <-busy; return nil })
+		synctest.Wait()
+		var ran []uint64
+		for _, poll := range []uint64{3, 1, 9, 2} {
+			deadline := time.Now().Add(time.Minute)
+			if poll == 9 {
+				deadline = time.Now().Add(time.Second)
+			}
+			go s.DoFor(t.Context(), Urgent, deadline, poll, func() error { ran = append(ran, poll); return nil })
+			synctest.Wait()
+		}
+		close(busy)
+		if synctest.Wait(); !slices.Equal(ran, []uint64{9, 1, 2, 3}) {
+			t.Errorf("they ran in the order %v", ran)
+		}
+	})
+}
