@@ -25,8 +25,8 @@ const (
 	uploadSilence = 2 * time.Second
 	// longestTrust is how long after the upload a carrier is counted on, whatever it says, unless others are as slow.
 	longestTrust = 2 * time.Second
-	// stuckTrust is how long a carrier that says that it is stuck is taken to go on trying.
-	stuckTrust = 20 * time.Second
+	// silentTrust is how long a box that has the piece is taken to go on with it, if it says that it is stuck or says no more.
+	silentTrust = 20 * time.Second
 	// In a rush a box that is well may be slow even to say so, and each copy adds to the load. So does that of a dealing, which is in no hurry.
 	rushStretch = 4
 )
@@ -149,7 +149,7 @@ type carrying struct {
 	until []time.Time
 	// working is by when each box that has the piece is to speak again.
 	working []time.Time
-	// holding is the same, or later for a box that is stuck. That is a reason to try the other boxes, but a replica could only do so too.
+	// holding is the same, or later for a box that is stuck or silent. That is a reason to try the other boxes, but a replica could only do so too.
 	holding []time.Time
 }
 
@@ -209,9 +209,9 @@ func (c *carrying) ask(ctx context.Context, peer int) error {
 			arrived = time.Now()
 		}
 		if said.Step == api.CarryResponse_STEP_UNSPECIFIED { // it is stuck
-			c.hear(peer, 0, 0, stuckTrust)
+			c.hear(peer, 0, 0, silentTrust)
 		} else {
-			c.hear(peer, c.patience+time.Since(arrived), longestTrust-time.Since(arrived), 0)
+			c.hear(peer, c.patience+time.Since(arrived), longestTrust-time.Since(arrived), silentTrust)
 		}
 		if c.Heard != nil {
 			c.Heard(uint32(peer+1), said)

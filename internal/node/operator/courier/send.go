@@ -2,7 +2,7 @@ package courier
 
 import (
 	"context"
-	"slices"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +14,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/sched"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
+
+var errStalled = errors.New("the piece has not reached a box")
 
 // A Piece is a dealing or a share.
 type Piece struct {
@@ -52,12 +54,16 @@ type sending struct {
 	combined sync.Map
 	// settled says that some carrier claims that the log has no more need of it.
 	settled atomic.Bool
+	// held says that some carrier has answered, and that the boxes have not refused it since.
+	held atomic.Bool
 }
 
 // begin sends the piece by the best way, and returns once that has had its time.
 func (s *sending) begin(ctx context.Context) error {
 	if shard := s.shardOf(s.Job); shard != nil {
 		s.carry(ctx, shard)
+	} else if shard, err := s.boxes.Shard(s.Job.Requested.Shard); err == nil && s.isCrowded() {
+		go s.carry(ctx, shard) // they may only be slow, and the other way is rationed
 	} else if err := s.relay(ctx); err != nil {
 		return err
 	} else {
@@ -72,6 +78,7 @@ func (s *sending) carry(ctx context.Context, shard *boxclient.Shard) {
 	moved, arrived := make(chan struct{}, 1), make(chan struct{}, 1)
 	delivery := boxclient.Delivery{Job: s.Job.Id, Write: s.request.Write, Attachment: s.Attachment}
 	delivery.Heard = func(keeper uint32, response *api.CarryResponse) {
+		s.held.Store(true)
 		sleep.Wake(arrived)
 		if len(response.Shares) > 0 && s.Combine != nil {
 			s.combine(carrying, shard, keeper, response.Shares)
@@ -83,26 +90,34 @@ func (s *sending) carry(ctx context.Context, shard *boxclient.Shard) {
 	upload := func() error {
 		go func() {
 			// Too late is how a spare piece ends. Any other refusal sends it to the replicas at once.
-			if err := shard.Carry(hedge.OnMove(carrying, func() { sleep.Wake(moved) }), delivery); err != nil && !isNeedless(err) {
-				giveUp()
-			} else {
+			if err := shard.Carry(hedge.OnMove(carrying, func() { sleep.Wake(moved) }), delivery); err == nil || isNeedless(err) {
 				s.settled.Store(true)
+			} else if carrying.Err() == nil {
+				s.held.Store(false)
+				giveUp()
 			}
 			sleep.Wake(arrived)
 		}()
 		if !s.awaitUpload(carrying, moved, arrived) {
-			giveUp()
 			s.doubt(shard, s.Job)
+			return errStalled
 		}
 		return nil
 	}
-	// On a slow link, large pieces that went together would all be late.
-	if len(s.Attachment) > rpc.LargeBody {
-		s.uplink.DoBy(carrying, sched.Bulk, s.Deadline, upload)
-	} else {
-		upload()
-	}
 	context.AfterFunc(ctx, giveUp)
+	// On a slow link, large pieces that went together would all be late.
+	var err error
+	if len(s.Attachment) > rpc.LargeBody {
+		err = s.uplink.DoFor(carrying, sched.Bulk, s.Deadline, s.Job.Id, upload)
+	} else {
+		err = upload()
+	}
+	if err != nil {
+		if !s.isCrowded() { // or it may only stand in a queue
+			giveUp()
+		}
+		return
+	}
 	// While an honest box is at work on the piece, the replicas could only add to its load. If every member
 	// turned to them once the queue was a few seconds long, that would never get shorter.
 	last := s.halfway()
@@ -146,45 +161,7 @@ func (s *sending) combine(ctx context.Context, shard *boxclient.Shard, keeper ui
 	}
 }
 
-// ensure gives the piece to each of Q replicas in turn, unless that one says that it has no need of it.
-// Stages often last because other members are slow, and to ask costs far less than to send.
-// One that cannot answer in a rush is spared a piece that is said to be taken: the seat sees to it later that this was true.
-func (s *sending) ensure(ctx context.Context) error {
-	stage := api.Stage_STAGE_KEYGEN
-	if s.Write.GetGiveShare() != nil {
-		stage = api.Stage_STAGE_DECRYPTING
-	}
-	for turn := range s.quorum {
-		atReplica := s.ledger.Pool.Insist(ctx, turn)
-		response, err := s.ledger.GetJob(s.ledger.BeforeSeal(atReplica), &api.GetJobRequest{Id: s.Job.Id, AtLeast: stage})
-		job := response.GetJob()
-		has := hasMember(job.GetShares(), s.Member) || (stage == api.Stage_STAGE_KEYGEN && hasMember(job.GetDealings(), s.Member))
-		if (err == nil && (has || job.GetStage() > stage)) || (err != nil && s.settled.Load() && s.ledger.Pool.Rush.Load()) {
-			continue
-		}
-		if err := s.relay(atReplica); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *sending) relay(ctx context.Context) error {
-	if ctx.Err() != nil {
-		return rpc.Refusal(ctx.Err())
-	}
-	s.detoured()
-	if _, err := s.ledger.Submit(ctx, s.request); !isNeedless(err) {
-		return err
-	}
-	return nil
-}
-
 // isNeedless is true of the refusals that only mean that others, or another copy, were quicker.
 func isNeedless(err error) bool {
 	return api.ReasonOf(err) == api.Reason_REASON_TOO_LATE || api.ReasonOf(err) == api.Reason_REASON_DUPLICATE
-}
-
-func hasMember[M interface{ GetMember() uint32 }](accepted []M, member int) bool {
-	return slices.ContainsFunc(accepted, func(m M) bool { return int(m.GetMember()) == member })
 }

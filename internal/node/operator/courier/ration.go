@@ -1,0 +1,100 @@
+package courier
+
+// In a rush, work that is late most likely stands in a queue at the boxes, and a replica could only put a copy at
+// the end of the same queue. If every member then turned to the replicas, their copies would be all that got done.
+// So an operator's detours are rationed by what they come to. One that was needed allows several more at once, so
+// boxes that withhold work, or are out of reach, delay it by a few round trips. One in vain puts the next off.
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/sys/sched"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+const (
+	// The pause doubles with each detour in vain, up to longestPause. So the way is never shut.
+	firstPause, longestPause = longestPatience, 8 * longestPatience
+	// quickLook is more than Q replicas that keep up take to answer, one after another.
+	quickLook = time.Second
+	// mostAllowed bounds the copies that follow if the boxes become slow just after they were out of reach.
+	mostAllowed = 64
+)
+
+// A worth is what a detour came to, as the number of others that it allows.
+type worth int
+
+const (
+	// inVain is a copy of what the boxes were still at work on, or a look that a replica was slow to answer.
+	inVain worth = 0
+	// harmless is a quick look that showed no need of a copy.
+	harmless worth = 1
+	// needed is a copy of what the boxes had dropped, or could not be given.
+	needed worth = 4
+)
+
+// A ration is safe for concurrent use.
+type ration struct {
+	// turn has one place, for the piece that goes next. All members choose the same poll, which needs t of them.
+	turn    *sched.Scheduler
+	changed chan struct{}
+
+	mu sync.Mutex
+	// allowed detours may go at once. With none, the next goes a pause after the last.
+	allowed int
+	last    time.Time
+	pause   time.Duration
+}
+
+func newRation() *ration {
+	return &ration{turn: sched.New(1, func(int) {}), changed: make(chan struct{}, 1), pause: firstPause}
+}
+
+// await returns nil once a detour may go. Only the first call of report counts.
+func (r *ration) await(ctx context.Context, e Errand) (report func(worth), err error) {
+	err = r.turn.DoFor(ctx, sched.Urgent, e.Deadline, e.Job.Id, func() error {
+		for wait := r.take(); wait > 0; wait = r.take() {
+			select {
+			case <-time.After(wait):
+			case <-r.changed:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		return nil
+	})
+	var once sync.Once
+	return func(w worth) { once.Do(func() { r.note(w) }) }, err
+}
+
+// take lets a detour go, or else returns how long it must wait if nothing changes.
+func (r *ration) take() (wait time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	idle := time.Since(r.last)
+	switch {
+	case idle > 2*longestPause: // this is another rush
+		r.allowed, r.pause = 0, firstPause
+	case r.allowed > 0:
+		r.allowed--
+	case idle < r.pause:
+		return r.pause - idle
+	}
+	r.last = time.Now()
+	return 0
+}
+
+func (r *ration) note(w worth) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if w == inVain {
+		r.allowed, r.pause = 0, min(2*r.pause, longestPause)
+		return
+	}
+	if r.allowed = min(r.allowed+int(w), mostAllowed); w == needed {
+		r.pause = firstPause
+	}
+	sleep.Wake(r.changed)
+}
