@@ -7,10 +7,13 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // A lane is a connection of its own to a box.
@@ -22,7 +25,9 @@ type lane struct {
 }
 
 func (b *box) newLane() *lane {
-	l := &lane{box: b, http: b.client.dialer.Client(b.key)}
+	dialer := b.client.dialer
+	dialer.Closed = func() { sleep.Wake(b.laneClosed) }
+	l := &lane{box: b, http: dialer.Client(b.key)}
 	l.WorkServiceClient = apiconnect.NewWorkServiceClient(l, "https://box", rpc.ClientOptions())
 	l.status = apiconnect.NewBoxServiceClient(l, "https://box", rpc.ClientOptions())
 	return l
@@ -38,11 +43,20 @@ func (s *Shard) StoreWork(ctx context.Context, keeper uint32, dealings bool, req
 	return s.boxes[keeper-1].shares.StoreWork(ctx, request)
 }
 
-// ConnectForShares opens the connection by which shares are stored at a box, unless it is open.
-func (s *Shard) ConnectForShares(ctx context.Context, keeper uint32) error {
-	_, err := s.boxes[keeper-1].shares.status.GetBoxStatus(ctx, &api.GetBoxStatusRequest{})
-	return err
+// ConnectForWork opens the connections by which work is stored at a box, unless they are open.
+func (s *Shard) ConnectForWork(ctx context.Context, keeper uint32) error {
+	var calls errgroup.Group
+	for _, l := range []*lane{s.boxes[keeper-1].dealings, s.boxes[keeper-1].shares} {
+		calls.Go(func() error {
+			_, err := l.status.GetBoxStatus(ctx, &api.GetBoxStatusRequest{})
+			return err
+		})
+	}
+	return calls.Wait()
 }
+
+// Disconnected rouses one waiter after either of those connections has ended.
+func (s *Shard) Disconnected(keeper uint32) <-chan struct{} { return s.boxes[keeper-1].laneClosed }
 
 // Combine gives a Publish to the carrier that sent the shares, once.
 func (s *Shard) Combine(ctx context.Context, keeper uint32, publish *api.SignedWrite) error {

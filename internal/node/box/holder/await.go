@@ -13,9 +13,6 @@ import (
 // IsMember reports whether a key sits on the committee of one of the shard's open polls.
 func (h *Holder) IsMember(key ed25519.PublicKey) bool { return h.polls.hasMember(key) }
 
-// ExpectsWork reports whether the log has shown edition 5.
-func (h *Holder) ExpectsWork() bool { return h.polls.expectsWork() }
-
 // Poll returns an open poll's record, or nil, and a channel that is closed when that may have changed. The record must not be changed.
 // Its dealings and shares so far have only their members and hashes, and lack any that the replicas took before edition 5.
 func (h *Holder) Poll(id uint64) (job *api.Job, changed <-chan struct{}) { return h.polls.get(id) }
