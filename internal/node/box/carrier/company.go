@@ -15,13 +15,17 @@ import (
 // quiet network it is in the log before a spare asks what is missing, and on a busy one before its lane seems slow.
 const shortestRest, longestRest = 50 * time.Millisecond, slowAfter / 2
 
+// Only where processors are short is a command worth so long a wait. Elsewhere a dealing is late for distance or a fault,
+// and then the others may be at another box. So it waits at most idleRest, and restPerCheck times as long as its check took.
+const idleRest, restPerCheck = 100 * time.Millisecond, 20
+
 func (c *Carrier) deliverDealing(ctx context.Context, p parcel) error {
 	if job, _ := c.cfg.Holder.Poll(p.Named.Job); job != nil {
 		last := c.company.join(job, p.Named.Member)
 		defer c.company.leave(job.Id, p.Named.Member)
 		if !last {
 			took := c.cfg.Ledger.Now().Sub(time.UnixMilli(job.GetDrawn().GetTimeMs()))
-			p.restUntil = time.Now().Add(min(max(took, shortestRest), longestRest))
+			p.restUntil = time.Now().Add(min(max(took, shortestRest), idleRest+restPerCheck*p.checking, longestRest))
 		}
 	}
 	return c.deliver(ctx, c.dealings, p)

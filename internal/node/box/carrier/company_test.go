@@ -26,7 +26,7 @@ func (r *rig) drawnAgo(age time.Duration) uint64 {
 
 func TestAPollsDealingsLeaveTogetherWithItsLast(t *testing.T) {
 	withRig(t, func(t *testing.T, r *rig) {
-		const apart = 100 * time.Millisecond
+		const apart = 40 * time.Millisecond
 		began, id := time.Now(), r.drawnAgo(time.Second)
 		var verdicts []<-chan error
 		for member := 1; member <= threshold; member++ {
@@ -44,11 +44,19 @@ func TestAPollsDealingsLeaveTogetherWithItsLast(t *testing.T) {
 }
 
 func TestADealingWaitsForTheLastOnlyAsLongAsItHasTaken(t *testing.T) {
-	for age, rest := range map[time.Duration]time.Duration{0: shortestRest, 200 * time.Millisecond: 200 * time.Millisecond, time.Minute: longestRest} {
+	const ms = time.Millisecond
+	for _, test := range []struct{ age, check, rest time.Duration }{
+		{0, 0, shortestRest},
+		{170 * ms, 30 * ms, 200 * ms},
+		{time.Minute, 30 * ms, longestRest},
+		{time.Minute, 5 * ms, 200 * ms},
+		{time.Minute, 0, idleRest},
+	} {
 		withRig(t, func(t *testing.T, r *rig) {
 			began := time.Now()
-			if r.wantTaken(r.send(r.piece(r.drawnAgo(age), 1, "a"), nil)); time.Since(began) != rest+3*roundTrip {
-				t.Errorf("%v after the draw, it took %v", age, time.Since(began))
+			r.checkTakes = test.check
+			if r.wantTaken(r.send(r.piece(r.drawnAgo(test.age), 1, "a"), nil)); time.Since(began) != test.check+test.rest+3*roundTrip {
+				t.Errorf("%v after the draw, with a check of %v, it took %v", test.age, test.check, time.Since(began))
 			}
 		})
 	}

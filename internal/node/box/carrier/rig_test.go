@@ -41,6 +41,8 @@ type rig struct {
 	box    func(ctx context.Context, keeper uint32, request *api.StoreWorkRequest) (*api.StoreWorkResponse, error)
 	ledger func(request *api.SubmitWorkRequest, try int) ([]api.Reason, error)
 	keep   func(context.Context) error
+	// checkTakes is how long each check waits for a processor.
+	checkTakes time.Duration
 
 	// waiting counts the waits that make the box behind.
 	waiting atomic.Int64
@@ -205,6 +207,7 @@ func (r *rig) Judge(p *holder.Piece) (bool, error) {
 }
 
 func (r *rig) Check(_ context.Context, p *holder.Piece, attachment []byte) error {
+	time.Sleep(r.checkTakes)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.checks++; bytes.Equal(attachment, []byte("false")) {
