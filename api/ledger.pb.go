@@ -2908,8 +2908,12 @@ type GetCheckpointRequest struct {
 	UntilSize uint64 `protobuf:"varint,2,opt,name=until_size,json=untilSize,proto3" json:"until_size,omitempty"`
 	// If set, also say whether this replica has been through a reset in so many milliseconds.
 	ResetWithinMs int64 `protobuf:"varint,3,opt,name=reset_within_ms,json=resetWithinMs,proto3" json:"reset_within_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If set, a replica that has reached this revision answers at once, without
+	// asking the leader whether there is more. It is for a caller whose watch has
+	// just shown the revision.
+	EnoughRevision uint64 `protobuf:"varint,4,opt,name=enough_revision,json=enoughRevision,proto3" json:"enough_revision,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetCheckpointRequest) Reset() {
@@ -2959,6 +2963,13 @@ func (x *GetCheckpointRequest) GetUntilSize() uint64 {
 func (x *GetCheckpointRequest) GetResetWithinMs() int64 {
 	if x != nil {
 		return x.ResetWithinMs
+	}
+	return 0
+}
+
+func (x *GetCheckpointRequest) GetEnoughRevision() uint64 {
+	if x != nil {
+		return x.EnoughRevision
 	}
 	return 0
 }
@@ -3564,13 +3575,14 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"DealtSlice\x12\x14\n" +
 	"\x05slice\x18\x01 \x01(\fR\x05slice\x12\x16\n" +
-	"\x06hashes\x18\x02 \x01(\fR\x06hashes\"|\n" +
+	"\x06hashes\x18\x02 \x01(\fR\x06hashes\"\xa5\x01\n" +
 	"\x14GetCheckpointRequest\x12\x1d\n" +
 	"\n" +
 	"since_size\x18\x01 \x01(\x04R\tsinceSize\x12\x1d\n" +
 	"\n" +
 	"until_size\x18\x02 \x01(\x04R\tuntilSize\x12&\n" +
-	"\x0freset_within_ms\x18\x03 \x01(\x03R\rresetWithinMs\"\x95\x01\n" +
+	"\x0freset_within_ms\x18\x03 \x01(\x03R\rresetWithinMs\x12'\n" +
+	"\x0fenough_revision\x18\x04 \x01(\x04R\x0eenoughRevision\"\x95\x01\n" +
 	"\x15GetCheckpointResponse\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\tR\n" +
