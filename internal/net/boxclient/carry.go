@@ -132,7 +132,7 @@ func (s *Shard) newCarrying(d Delivery) *carrying {
 	}
 	return &carrying{
 		Delivery: d, shard: s, until: make([]time.Time, len(s.boxes)), working: make([]time.Time, len(s.boxes)), holding: make([]time.Time, len(s.boxes)),
-		request:  &api.CarryRequest{Shard: s.number, Write: d.Write, Attachment: d.Attachment, PatienceMs: uint32(silence.Milliseconds())},
+		request:  &api.CarryRequest{Shard: s.number, Write: d.Write, PatienceMs: uint32(silence.Milliseconds())},
 		patience: silence + 2*cmp.Or(time.Duration(s.roundTrip.Load()), unknownRoundTrip),
 	}
 }
@@ -141,7 +141,7 @@ func (s *Shard) newCarrying(d Delivery) *carrying {
 type carrying struct {
 	Delivery
 	shard    *Shard
-	request  *api.CarryRequest
+	request  *api.CarryRequest // but for its attachment
 	patience time.Duration
 
 	mu sync.Mutex
@@ -196,7 +196,8 @@ func (c *carrying) ask(ctx context.Context, peer int) error {
 		GotConn:        func(httptrace.GotConnInfo) { c.countOn(peer, c.patience) },
 		Got1xxResponse: firstOnly(uploading),
 	})
-	stream, err := c.shard.boxes[peer].work.Carry(ctx, c.request)
+	const attachmentField = 3
+	stream, err := c.shard.boxes[peer].work.Carry(rpc.Attach(ctx, rpc.Field(attachmentField, c.Attachment)), c.request)
 	if err != nil {
 		return rpc.Refusal(err)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
@@ -37,10 +38,20 @@ func (l *lane) Do(request *http.Request) (*http.Response, error) { return l.box.
 
 // StoreWork asks one box, once. The caller must check the signature of its word.
 func (s *Shard) StoreWork(ctx context.Context, keeper uint32, dealings bool, request *api.StoreWorkRequest) (*api.StoreWorkResponse, error) {
-	if dealings {
-		return s.boxes[keeper-1].dealings.StoreWork(ctx, request)
+	const piecesField, writeField, attachmentField = 2, 1, 2
+	var pieces rpc.Encoding
+	for _, piece := range request.Pieces {
+		write, err := proto.Marshal(piece.Write)
+		if err != nil {
+			return nil, rpc.Refusal(err)
+		}
+		pieces = append(pieces, rpc.Field(piecesField, append(rpc.Field(writeField, write), rpc.Field(attachmentField, piece.Attachment)...)...)...)
 	}
-	return s.boxes[keeper-1].shares.StoreWork(ctx, request)
+	l := s.boxes[keeper-1].shares
+	if dealings {
+		l = s.boxes[keeper-1].dealings
+	}
+	return l.StoreWork(rpc.Attach(ctx, pieces), &api.StoreWorkRequest{Shard: request.Shard})
 }
 
 // ConnectForWork opens the connections by which work is stored at a box, unless they are open.

@@ -1,9 +1,10 @@
 package rpc
 
-// A message that goes to several servers would be copied into fresh memory for each. This file spares its bulk that.
+// A message would be copied into fresh memory for each server that it goes to. This file spares its bulk that.
 
 import (
 	"context"
+	"encoding/binary"
 	"io"
 	"net"
 	"net/http"
@@ -14,18 +15,30 @@ import (
 
 type attachedKey struct{}
 
-// Attach returns a context whose unary request also has some values, as a repeated field of bytes. Its client must call [SendAttached].
-func Attach(ctx context.Context, field protowire.Number, values [][]byte) context.Context {
-	parts := make([][]byte, 0, 2*len(values))
-	for _, value := range values {
-		parts = append(parts, protowire.AppendVarint(protowire.AppendTag(nil, field, protowire.BytesType), uint64(len(value))), value)
+// An Encoding is some fields of a message, in parts that may be shared.
+type Encoding [][]byte
+
+// Field returns the encoding of a field whose value is bytes or a message, given in parts.
+func Field(number protowire.Number, value ...[]byte) Encoding {
+	head := protowire.AppendVarint(protowire.AppendTag(nil, number, protowire.BytesType), uint64(Encoding(value).size()))
+	return append(Encoding{head}, value...)
+}
+
+func (e Encoding) size() (bytes int) {
+	for _, part := range e {
+		bytes += len(part)
 	}
-	return context.WithValue(ctx, attachedKey{}, parts)
+	return bytes
+}
+
+// Attach returns a context whose call's one request also has some fields. Its client must call [SendAttached].
+func Attach(ctx context.Context, fields Encoding) context.Context {
+	return context.WithValue(ctx, attachedKey{}, fields)
 }
 
 // SendAttached makes what is attached the end of a request's body. Joined encodings decode as one.
 func SendAttached(r *http.Request) error {
-	attached, _ := r.Context().Value(attachedKey{}).([][]byte)
+	attached, _ := r.Context().Value(attachedKey{}).(Encoding)
 	if len(attached) == 0 {
 		return nil
 	}
@@ -37,10 +50,10 @@ func SendAttached(r *http.Request) error {
 			return err
 		}
 	}
-	parts := slices.Concat([][]byte{front}, attached)
-	r.ContentLength = 0
-	for _, part := range parts {
-		r.ContentLength += int64(len(part))
+	parts := slices.Concat(Encoding{front}, attached)
+	r.ContentLength = int64(parts.size())
+	if r.Header.Get("Content-Type") == streamType {
+		binary.BigEndian.PutUint32(front[1:], uint32(parts.size()-envelopeSize))
 	}
 	r.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(new(net.Buffers(slices.Clone(parts)))), nil }
 	r.Body, _ = r.GetBody()

@@ -44,12 +44,12 @@ func Give(r *http.Request, data []byte, charge func(bytes int) error) *http.Requ
 	return r
 }
 
-// envelopeSize is that of the flags and the length before each message of a stream.
-const envelopeSize = 5
+// streamType is the content type of a stream, and envelopeSize that of the flags and the length before each of its messages.
+const streamType, envelopeSize = "application/connect+proto", 5
 
 // IsPlainStream is [IsPlain] for the whole body of a call that has one request and a stream of answers.
 func IsPlainStream(r *http.Request, body []byte) bool {
-	return r.Method == http.MethodPost && r.Header.Get("Content-Type") == "application/connect+proto" &&
+	return r.Method == http.MethodPost && r.Header.Get("Content-Type") == streamType &&
 		len(body) >= envelopeSize && body[0] == 0 && int64(binary.BigEndian.Uint32(body[1:])) == int64(len(body)-envelopeSize)
 }
 
