@@ -163,7 +163,7 @@ func TestATotalOfEitherKindOutlivesTheRetention(t *testing.T) {
 
 func TestNoGroupingOrRestartChangesWhatEditionThreeStores(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	for _, s := range []*script{playBoxed(t), playCarried(t), playHorizon(t), playLocked(t)} {
+	for _, s := range []*script{playBoxed(t), playCarried(t), playHorizon(t), playLocked(t), playSixth(t)} {
 		for longest := 1; longest < 4*len(s.entries); longest += 1 + longest/2 {
 			m := newMachine(t, s.genesis)
 			for rest := s.entries; len(rest) > 0; {

@@ -30,7 +30,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
-// A rush is many polls of 6 of 11 that close together, in edition 5, at the standard profile and in a replica's own store.
+// A rush is many polls of 6 of 11 that close together, in the latest edition, at the standard profile and in a replica's own store.
 type rush struct {
 	*script
 	b     *testing.B
@@ -96,7 +96,7 @@ func memberName(number int) string { return fmt.Sprint("member", number) }
 
 func newRushScript(b *testing.B) *script {
 	return newScript(b, func(g *genesis.Genesis) {
-		g.Profile, g.Edition, g.Accounts[0].Balance = "standard", genesis.FifthEdition, 1<<50
+		g.Profile, g.Edition, g.Accounts[0].Balance = "standard", rules.LatestEdition, 1<<50
 		for i := range rushGateways {
 			g.Gateways = append(g.Gateways, genesis.Gateway{Key: publicOf(gatewayName(i)), URL: fmt.Sprint("https://g", i), Address: fmt.Sprint("g:", i+1)})
 		}

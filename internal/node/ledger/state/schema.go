@@ -29,7 +29,7 @@ const (
 	revocations table = 'X' // job, chunk → part of the map of who is revoked, likewise
 	unreleased  table = 'U' // job → rulespb.Unreleased
 	registry    table = 'R' // hash → api.Registry
-	turnouts    table = 'T' // job → an api.Job with only the turnout, the revision and from edition 4 the roll, which an open boxed job's record then lacks
+	turnouts    table = 'T' // job → an api.Job with what changes often, which an open boxed job's record then lacks; see jobparts.go
 	rolls       table = 'D' // roll → api.VoterRoll
 	runs        table = 'N' // gateway → rulespb.Runs
 	contests    table = 'Q' // job → rulespb.SealedContest
