@@ -14,6 +14,9 @@ import (
 // rooms holds the memory of batches that have ended. Pebble keeps none of over 1 MiB, and grows the next by doubling.
 var rooms = sync.Pool{New: func() any { return new(emptyBatch()) }}
 
+// maxRoom is the most that is kept of one batch. Every tick uses the pool, so the collector would never empty it.
+const maxRoom = 8 << 20
+
 func emptyBatch() []byte { return make([]byte, batchrepr.HeaderLen, 1<<10) }
 
 // inRoom gives a new batch some used memory. Call end in place of Close.
@@ -25,7 +28,9 @@ func (s *Store) inRoom(batch *pebble.Batch) (_ *pebble.Batch, end func()) {
 		*room = batch.Repr() // which is other memory, if the database has kept a very large batch
 		s.Check(batch.SetRepr(emptyBatch()))
 		batch.Close()
-		rooms.Put(room)
+		if cap(*room) <= maxRoom {
+			rooms.Put(room)
+		}
 	}
 }
 
@@ -38,7 +43,7 @@ type keyWrite struct {
 	place      int
 }
 
-// copyInOrder copies each key's last write, by rising key. The memtable takes those in half of the time,
+// copyInOrder copies each key's last write, by rising key. The memtable takes those sooner,
 // since the search for one key's place goes through the same memory as that for the last.
 func (s *Store) copyInOrder(to, from *pebble.Batch) {
 	writes := s.sorting[:0]
