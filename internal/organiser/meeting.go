@@ -252,7 +252,7 @@ func (d *Desk) awaitResult(ctx context.Context, p *Poll) {
 	if err != nil {
 		return
 	}
-	observer := observing.New(c).NewObserver()
+	observer := observing.New(c).NewObserver(p.Number)
 	defer observer.Close()
 	result, err := observer.Await(ctx, p.Number)
 	if failed, ok := errors.AsType[*client.FailedError](err); ok {

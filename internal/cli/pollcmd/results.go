@@ -82,7 +82,7 @@ func fetchResult(ctx context.Context, s *command.Session, c *client.Client, id u
 	reader := observing.New(c)
 	if wait {
 		reader.OnProofsAway = func(away observing.ProofsAwayError) { s.Warn("%s; waiting for them", away.Sentence()) }
-		observer := reader.NewObserver()
+		observer := reader.NewObserver(id)
 		defer observer.Close()
 		return observer.Await(ctx, id)
 	}

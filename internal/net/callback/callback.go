@@ -180,7 +180,7 @@ func (r Receiver) tell(ctx context.Context, ending Ending, failed func(error)) e
 }
 
 func awaitEnd(ctx context.Context, c *client.Client, poll uint64) (*api.Job, error) {
-	observer := observing.New(c).NewObserver()
+	observer := observing.New(c).NewObserver(poll)
 	defer observer.Close()
 	result, err := observer.Await(ctx, poll)
 	if failed, ok := errors.AsType[*client.FailedError](err); ok {

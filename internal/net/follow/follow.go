@@ -52,6 +52,8 @@ type Follower struct {
 	cfg  Config
 	jobs *jobs
 	read atomic.Pointer[tlog.Tree]
+	// heard is when a replica last sent a response that was not false.
+	heard atomic.Pointer[time.Time]
 	// leave ends the stay at the present replica.
 	leave atomic.Pointer[context.CancelCauseFunc]
 }
@@ -76,6 +78,12 @@ func (f *Follower) HandOver(ledger *ledgerclient.Client) {
 
 // Read returns how many of the log's leaves have been handled, or were skipped at the start.
 func (f *Follower) Read() uint64 { return uint64(f.read.Load().N) }
+
+// HeardWithin reports whether the stream has spoken so lately. One that is not kept up is silent, and one that lags is left.
+func (f *Follower) HeardWithin(period time.Duration) bool {
+	heard := f.heard.Load()
+	return heard != nil && time.Since(*heard) <= period
+}
 
 // Latest returns a cosigned log that has all that Q replicas had signed when it was called. Its errors may pass.
 func (f *Follower) Latest(ctx context.Context) (tlog.Tree, error) {
@@ -189,7 +197,10 @@ func (f *Follower) stay(ctx context.Context, ledger *ledgerclient.Client, replic
 		silence.Stop()
 		waits.stop()
 		err := f.take(response, deliver)
-		heard = heard || err == nil
+		if err == nil {
+			heard = true
+			f.heard.Store(new(time.Now()))
+		}
 		waits.start()
 		silence.Reset(pool.Allow(patience))
 		return err

@@ -23,8 +23,8 @@ import (
 )
 
 const (
-	// finalBytes bounds the records of final jobs that are kept.
-	finalBytes = 8 << 20
+	// finalBytes bounds the records of final jobs that are kept: those of five seconds of a rush, for observers who come late.
+	finalBytes = 32 << 20
 	// keyGrowth is about how many times its encoding a key takes in memory.
 	keyGrowth = 6
 	// Linger is how long what is kept of a final job outlasts its last use.

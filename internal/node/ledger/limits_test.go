@@ -30,7 +30,7 @@ func TestAStrangerAtAnOperatorsAddressTakesNothingFromIt(t *testing.T) {
 	// Watches last, so these fill the strangers' memory and keep it full.
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
-	greedy := &api.WatchJobsRequest{Ids: make([]uint64, maxWatchedIDs)}
+	greedy := &api.WatchJobsRequest{Ids: make([]uint64, rpc.MaxWatchedIDs)}
 	refusal := func(client apiconnect.LedgerServiceClient) error {
 		stream, err := client.WatchJobs(ctx, greedy)
 		if err == nil && !stream.Receive() {

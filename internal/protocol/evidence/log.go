@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint"
 	"github.com/quorumglass/quorumglass/internal/protocol/era"
@@ -82,8 +84,8 @@ func (n *Network) Events(proof *api.LogProof) ([]Event, error) {
 	}
 	events := make([]Event, len(proof.GetLeaves()))
 	for i, leaf := range proof.GetLeaves() {
-		if !checkpoint.Includes(tree, leaf) {
-			return nil, fmt.Errorf("%w: the inclusion proof of event %d does not hold", ErrNotInLog, leaf.GetIndex())
+		if err := checkIncluded(tree, leaf); err != nil {
+			return nil, err
 		}
 		events[i] = Event{Event: new(api.Event), Index: leaf.GetIndex()}
 		if err := wire.Unmarshal(leaf.GetData(), events[i].Event); err != nil {
@@ -91,6 +93,22 @@ func (n *Network) Events(proof *api.LogProof) ([]Event, error) {
 		}
 	}
 	return events, nil
+}
+
+// CheckLeaf is [Network.Events] for one leaf that the caller has decoded already.
+func (n *Network) CheckLeaf(signed string, leaf *api.LogProof_Leaf) error {
+	tree, err := n.Checkpoint(signed)
+	if err != nil {
+		return err
+	}
+	return checkIncluded(tree, leaf)
+}
+
+func checkIncluded(tree tlog.Tree, leaf *api.LogProof_Leaf) error {
+	if !checkpoint.Includes(tree, leaf) {
+		return fmt.Errorf("%w: the inclusion proof of event %d does not hold", ErrNotInLog, leaf.GetIndex())
+	}
+	return nil
 }
 
 // Page is [Network.Events] for the leaves from some index on. It fails if any is left out, unless that is a bundle.

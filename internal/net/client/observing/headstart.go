@@ -23,10 +23,10 @@ type headStart struct {
 	verified []*api.Share
 }
 
-// startAhead returns nil if there can be no head start now.
-func (o *observation) startAhead(ctx context.Context, withheld []uint32) *headStart {
-	record, check, total := o.job.Record, o.check, o.total
-	if record.Edition < genesis.FifthEdition || record.Spec().Locked() || check == nil || len(total) == 0 || len(o.started) > 0 {
+// startAhead returns nil if there can be no head start now. The total may come while the shares are awaited.
+func (o *observation) startAhead(ctx context.Context, withheld []uint32, total <-chan []byte) *headStart {
+	record, check := o.job.Record, o.check
+	if record.Edition < genesis.FifthEdition || record.Spec().Locked() || check == nil || len(o.started) > 0 {
 		return nil
 	}
 	select {
@@ -47,7 +47,7 @@ func (o *observation) startAhead(ctx context.Context, withheld []uint32) *headSt
 			},
 		})
 		<-o.observer.ahead
-		if client.VerifyShares(check, total, withheld, proofs) == nil {
+		if client.VerifyShares(check, <-total, withheld, proofs) == nil {
 			for _, p := range proofs {
 				h.verified = append(h.verified, p.Share)
 			}

@@ -12,6 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
@@ -35,8 +36,14 @@ type observation struct {
 	id       uint64
 
 	job   *evidence.Job // the latest proven record
+	era   *era.Era      // in which that was proved
 	total []byte
+	notes []*api.LeftInLine
 	check *evidence.ResultCheck // set once prepared
+
+	// endedByNews is set if the record's end came from a gateway's own reading of the log.
+	endedByNews bool
+	lookedUp    time.Time
 
 	ahead *headStart // set once begun
 	// sharesBegun is set by the first hint of a share that could be checked.
@@ -64,10 +71,10 @@ func (o *observation) run(ctx context.Context) (*Result, error) {
 		var err error
 		select {
 		case <-o.waiter.changed:
-			awaitedShares := !o.sharesBegun
-			if err = o.takeHint(ctx); awaitedShares && o.sharesBegun {
+			awaitedShares, stage := !o.sharesBegun, o.job.Record.GetStage()
+			if err = o.takeSaid(ctx); (awaitedShares && o.sharesBegun) || o.job.Record.GetStage() > stage {
 				// The stream is alive, and a recheck would hold up its next hints.
-				// This is done only once, so a liar cannot put the recheck off for long.
+				// Each is done only once, so a liar cannot put the recheck off for long.
 				recheck.Reset(o.quietPeriod())
 			}
 		case <-prepare:
@@ -79,7 +86,7 @@ func (o *observation) run(ctx context.Context) (*Result, error) {
 				}
 				continue
 			}
-			err = o.prove(ctx, rechecks.Stage(o.job.Record))
+			err = o.recheck(ctx, rechecks.Stage(o.job.Record))
 			recheck.Reset(o.quietPeriod())
 		case giveBack := <-overdue:
 			overdue, err = nil, o.proveOverdue(ctx, rechecks.Stage(o.job.Record), giveBack)
@@ -113,11 +120,37 @@ func (o *observation) quietPeriod() time.Duration {
 	return quiet
 }
 
-func (o *observation) takeHint(ctx context.Context) error {
-	hint, proof, total := o.observer.latest(o.waiter)
+func (o *observation) takeSaid(ctx context.Context) error {
+	said := o.observer.latest(o.waiter)
 	if len(o.total) == 0 {
-		o.total = total
+		o.total = said.total
 	}
+	if err := o.takeNews(ctx, said); err != nil {
+		return err
+	}
+	if said.hinted && !o.job.Record.GetStage().Final() {
+		return o.takeHint(ctx, said.job, said.proof)
+	}
+	if record := o.job.Record; record.GetStage() == api.Stage_STAGE_DECRYPTING && o.check != nil && !record.Spec().Locked() {
+		o.fetchAhead(ctx)
+	}
+	return nil
+}
+
+// fetchAhead returns with a closed poll's total, and has its shares awaited meanwhile. Without a total, the result is fetched afresh.
+func (o *observation) fetchAhead(ctx context.Context) {
+	total := make(chan []byte, 1)
+	if o.ahead == nil {
+		o.ahead = o.startAhead(ctx, o.job.Record.GetClosed().GetWithheld(), total)
+	}
+	if len(o.total) == 0 {
+		found, _ := o.find(ctx, o.known(), o.job.Record.GetStage(), true)
+		o.total = found.total
+	}
+	total <- o.total
+}
+
+func (o *observation) takeHint(ctx context.Context, hint *api.Job, proof *api.LogProof) error {
 	// The watch is brief, so a job's milestones come only in its proof.
 	proved, milestones := (*evidence.Job)(nil), hint
 	if proof != nil && hint.GetStage() >= api.Stage_STAGE_VOTING {
@@ -126,8 +159,10 @@ func (o *observation) takeHint(ctx context.Context) error {
 		}
 	}
 	withheld := milestones.GetClosed().GetWithheld()
-	if hint.GetStage() == api.Stage_STAGE_DECRYPTING && o.ahead == nil {
-		o.ahead = o.startAhead(ctx, withheld)
+	if hint.GetStage() == api.Stage_STAGE_DECRYPTING && o.ahead == nil && len(o.total) > 0 {
+		total := make(chan []byte, 1)
+		total <- o.total
+		o.ahead = o.startAhead(ctx, withheld, total)
 	}
 	o.startVerifying(ctx, withheld, slices.Concat(hint.GetShares(), milestones.GetFinal().GetShares()))
 	switch stage := hint.GetStage(); {
@@ -150,35 +185,46 @@ func (o *observation) takeProof(job *evidence.Job, stage api.Stage) bool {
 	if job == nil || !client.Proves(job.Record, stage) || (job.Record.GetClosed() != nil && len(o.total) == 0) {
 		return false
 	}
-	o.advance(job)
+	o.advance(finding{job: job, era: o.era})
 	return true
 }
 
-// advance takes a proven record, unless it is an earlier one.
-func (o *observation) advance(job *evidence.Job) {
-	if o.job == nil || evidence.Later(job.Record, o.job.Record) {
-		o.job = job
+// advance takes a proven record, unless it is an earlier one. The present era's counts even then, since a reset may have undone the other.
+func (o *observation) advance(found finding) {
+	if o.job == nil || evidence.Later(found.job.Record, o.job.Record) || found.era != o.era {
+		o.job, o.era, o.endedByNews = found.job, found.era, found.byNews
+	}
+	if o.notes = longer(o.notes, found.notes); len(o.total) == 0 {
+		o.total = found.total
 	}
 }
 
-// prove fetches the job's proven record, expecting it to have reached a stage.
+// prove fetches the job's whole record, expecting it to have reached a stage.
 func (o *observation) prove(ctx context.Context, expected api.Stage) error {
-	c, withTotal := o.observer.client, len(o.total) == 0
-	job, err := client.Ask(ctx, c.Client, client.Question[client.ProvenJob]{
+	return o.take(o.find(ctx, finding{}, expected, len(o.total) == 0))
+}
+
+// recheck asks for what the streams may have kept back. That need cost the replicas nothing.
+func (o *observation) recheck(ctx context.Context, expected api.Stage) error {
+	return o.take(o.find(ctx, o.known(), expected, false))
+}
+
+func (o *observation) take(found finding, err error) error {
+	if err == nil {
+		o.advance(found)
+	}
+	return err
+}
+
+func (o *observation) find(ctx context.Context, known finding, expected api.Stage, withTotal bool) (finding, error) {
+	c := o.observer.client
+	return client.Ask(ctx, c.Client, client.Question[finding]{
 		First:  rand.Uint64(),
-		Urgent: expected.Final(),
-		Put: func(ctx context.Context, g *client.Gateway) (client.ProvenJob, error) {
-			return c.JobFrom(ctx, g, &api.GetJobRequest{Id: o.id, WithTotal: withTotal, AtLeast: expected})
+		Urgent: expected >= api.Stage_STAGE_DECRYPTING,
+		Put: func(ctx context.Context, g *client.Gateway) (finding, error) {
+			return c.findAt(ctx, g, known, &api.GetJobRequest{Id: o.id, WithTotal: withTotal, AtLeast: expected})
 		},
 	})
-	if err != nil {
-		return err
-	}
-	o.advance(job.Job)
-	if withTotal {
-		o.total = job.Answer.GetTotal()
-	}
-	return nil
 }
 
 // awaitTurn keeps its place in line while hints are taken. It gives the timer that ends the turn.
@@ -196,7 +242,7 @@ func (o *observation) awaitTurn(ctx context.Context) <-chan *time.Timer {
 
 // proveOverdue gives its turn back as soon as it has found an end that the streams have not shown.
 func (o *observation) proveOverdue(ctx context.Context, expected api.Stage, giveBack *time.Timer) error {
-	err := o.prove(ctx, expected)
+	err := o.recheck(ctx, expected)
 	if o.job.Record.GetStage().Final() && giveBack.Stop() {
 		<-o.observer.overdue
 	}
@@ -293,10 +339,15 @@ func (o *observation) finish(ctx context.Context) (*Result, error) {
 	}
 	shares := record.GetFinal().GetShares()
 	if o.check != nil && o.startedOnly(shares) && !record.Spec().Locked() {
+		notes := make(chan []*api.LeftInLine, 1)
+		go func() { notes <- o.lookUpNotes(ctx, record) }()
+		if len(o.total) == 0 {
+			o.fetchAhead(ctx)
+		}
 		o.startVerifying(ctx, record.GetClosed().GetWithheld(), shares)
 		o.verifying.Wait()
 		if opened, err := o.check.Finish(record, nil); err == nil {
-			return o.observer.client.resultOf(ctx, record, opened)
+			return o.observer.client.resultOf(ctx, record, opened, <-notes)
 		}
 	}
 	return o.observer.client.Result(ctx, o.id)

@@ -20,6 +20,8 @@ const (
 	maxOverdue = 32
 	// maxAhead bounds the closed polls whose proofs are awaited at once.
 	maxAhead = 512
+	// maxLookingUp bounds the polls that are asked for at once when the streams have missed some news.
+	maxLookingUp = 256
 	// observerStreams is how many gateways send the same watch. Noticing that
 	// the only one had paused would take longer than a tally does.
 	observerStreams = 2
@@ -34,19 +36,32 @@ type Observer struct {
 	preparing chan struct{}
 	overdue   chan struct{}
 	ahead     chan struct{}
+	lookingUp chan struct{}
 
 	mu      sync.Mutex
 	waiters map[uint64]map[*waiter]bool
 	synced  bool
+	// covered is the index up to which the streams claim to have brought all the news.
+	covered uint64
 }
 
-// A waiter holds what the stream has said of one job, none of it yet believed.
-// Observer.mu guards job, proof and total.
+// A waiter holds what the streams have said of one job. Observer.mu guards that.
 type waiter struct {
 	changed chan struct{}
-	job     *api.Job
-	proof   *api.LogProof
-	total   []byte
+	said    said
+}
+
+// said is not to be believed, except for its news.
+type said struct {
+	job   *api.Job
+	proof *api.LogProof
+	total []byte
+	// hinted is set if there is a new job, or if a stream of jobs has begun without it.
+	hinted bool
+
+	news []tiding
+	// missed is set if there may have been more news.
+	missed bool
 }
 
 // NewObserver starts an observer of the given polls, which need not exist yet, or else of all. Close it when done.
@@ -58,6 +73,7 @@ func (c *Client) NewObserver(ids ...uint64) *Observer {
 		preparing: make(chan struct{}, maxPreparing),
 		overdue:   make(chan struct{}, maxOverdue),
 		ahead:     make(chan struct{}, maxAhead),
+		lookingUp: make(chan struct{}, maxLookingUp),
 		waiters:   map[uint64]map[*waiter]bool{},
 	}
 	// Each stream has gateways of its own, or one failure would bring them together for good.
@@ -66,7 +82,7 @@ func (c *Client) NewObserver(ids ...uint64) *Observer {
 		shares[i%len(shares)] = append(shares[i%len(shares)], g.URL)
 	}
 	for _, urls := range shares {
-		go client.Watch(ctx, ledgerclient.ViaGateways(c.Trusted(), urls, c.HTTP()), &api.WatchJobsRequest{Ids: ids, WithTotal: true, WithProof: true, Brief: true}, o.Hear)
+		go client.Watch(ctx, ledgerclient.ViaGateways(c.Trusted(), urls, c.HTTP()), &api.WatchJobsRequest{Ids: ids, WithTotal: true, WithProof: true, Brief: true, OrNews: true}, o.Hear)
 	}
 	return o
 }
@@ -103,17 +119,21 @@ func (o *Observer) remove(id uint64, w *waiter) {
 	}
 }
 
-// Hear takes a response of a watch. What it says is only ever a reason to look.
+// Hear takes a response of a watch. What it does not prove is only ever a reason to look.
 func (o *Observer) Hear(response *api.WatchJobsResponse) {
+	if response.GetNews() != nil {
+		o.hearNews(response.News)
+	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, update := range response.GetUpdates() {
 		for w := range o.waiters[update.GetJob().GetId()] {
 			if total := update.GetTotal(); len(total) > 0 {
-				w.total = total
+				w.said.total = total
 			}
-			if w.job == nil || update.GetJob().GetRevision() > w.job.GetRevision() {
-				w.job, w.proof = update.GetJob(), cmp.Or(update.GetProof(), w.proof) // a job that is publishing may come with none
+			if w.said.job == nil || update.GetJob().GetRevision() > w.said.job.GetRevision() {
+				w.said.job, w.said.hinted = update.GetJob(), true
+				w.said.proof = cmp.Or(update.GetProof(), w.said.proof) // a job that is publishing may come with none
 				w.wake()
 			}
 		}
@@ -123,6 +143,7 @@ func (o *Observer) Hear(response *api.WatchJobsResponse) {
 		o.synced = true
 		for _, waiters := range o.waiters {
 			for w := range waiters {
+				w.said.hinted = true
 				w.wake()
 			}
 		}
@@ -136,9 +157,11 @@ func (w *waiter) wake() {
 	}
 }
 
-// latest returns what the stream last said of a waiter's job, if anything.
-func (o *Observer) latest(w *waiter) (job *api.Job, proof *api.LogProof, total []byte) {
+// latest returns what the streams have said of a waiter's job, if anything.
+func (o *Observer) latest(w *waiter) said {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return w.job, w.proof, w.total
+	latest := w.said
+	w.said.hinted, w.said.missed = false, false
+	return latest
 }

@@ -3,7 +3,6 @@ package observing
 import (
 	"context"
 	"crypto/ed25519"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -87,7 +86,6 @@ func newResult(ctx context.Context, job *api.Job, opened records.Opened) (*Resul
 		Decisions: read.Decisions,
 		Groups:    read.Groups,
 		Trusted:   []string{evidence.TrustedBallots, evidence.TrustedKey},
-		ShutOut:   seal.Examine(job, nil),
 		Signers:   evidence.Signers(job, final.GetBatchesSigned()),
 	}, nil
 }
@@ -134,7 +132,7 @@ func (c *Client) openResult(ctx context.Context, key ed25519.PrivateKey, ended e
 	if err != nil {
 		return nil, err
 	}
-	result, err := c.resultOf(ctx, ended.job, opened)
+	result, err := c.resultOf(ctx, ended.job, opened, c.awaitNotes(ctx, ended.job, finding{}))
 	if err != nil {
 		return nil, err
 	}
@@ -182,24 +180,17 @@ func (c *Client) openUnproved(ctx context.Context, job *api.Job, pad []byte) (re
 	return evidence.Open(params, job, total, blobs, pad)
 }
 
-// resultOf reads a verified record. Whether it has a warning follows from its seal.
-// The notes only say how many were left in line, so the result does not wait long for them.
-func (c *Client) resultOf(ctx context.Context, job *api.Job, opened records.Opened) (*Result, error) {
+// resultOf reads a verified record. Whether it has a warning follows from its seal, whatever the notes say.
+func (c *Client) resultOf(ctx context.Context, job *api.Job, opened records.Opened, notes []*api.LeftInLine) (*Result, error) {
 	result, err := newResult(ctx, job, opened)
 	if err != nil {
 		return nil, err
 	}
-	result.Conditions = c.conditionsOf(ctx, job)
-	if !client.LacksNote(job, nil) {
-		return result, nil
-	}
-	ctx, cancel := client.WithStallTimeout(ctx, client.GraveWait)
-	defer cancel()
-	result.ShutOut, _ = c.ShutOut(ctx, job) // without them it says that the count is not known
+	result.Conditions, result.ShutOut = c.conditionsOf(ctx, job), seal.Examine(job, notes)
 	return result, nil
 }
 
-// conditionsOf does not wait long either: the counts are right without them.
+// conditionsOf does not wait long: the counts are right without them.
 func (c *Client) conditionsOf(ctx context.Context, job *api.Job) []*api.Condition {
 	if questions := job.Spec().GetQuestions(); len(questions) < 2 || !slices.ContainsFunc(questions[1:], records.MayBeBlank) {
 		return nil
@@ -214,24 +205,7 @@ func (c *Client) conditionsOf(ctx context.Context, job *api.Job) []*api.Conditio
 // which they may do after it has ended. If a note is missing it asks a second
 // gateway, since no proof shows that there is none.
 func (c *Client) ShutOut(ctx context.Context, job *api.Job) (ShutOut, error) {
-	notes, err := client.Ask(ctx, c.Client, client.Question[[]*api.LeftInLine]{
-		First: rand.Uint64(),
-		Put: func(ctx context.Context, g *client.Gateway) ([]*api.LeftInLine, error) {
-			response, err := g.Ledger.GetJob(ctx, &api.GetJobRequest{Id: job.GetId(), WithProof: true})
-			if err != nil {
-				return nil, err
-			}
-			notes, err := c.Evidence().Notes(job.GetId(), response.GetNotes())
-			return notes, client.FalseAnswer(err)
-		},
-		Doubt: func(notes []*api.LeftInLine) bool { return client.LacksNote(job, notes) },
-		Merge: func(a, b []*api.LeftInLine) []*api.LeftInLine {
-			if len(b) > len(a) {
-				return b
-			}
-			return a
-		},
-	})
+	notes, err := c.notesOf(ctx, job, finding{})
 	return seal.Examine(job, notes), err
 }
 

@@ -213,11 +213,14 @@ func payForDealings(ctx context.Context, read func() (bytes int, err error)) err
 	return err
 }
 
-// readTotal serves only an open poll's members. The replicas keep totals for good.
+// readTotal serves members and gateways until just after a poll's end. The replicas keep totals for good.
 func (h *Holder) readTotal(ctx context.Context, id uint64) ([]byte, error) {
 	job, err := h.awaitLeaf(ctx, id, api.Stage_STAGE_DECRYPTING)
 	if err != nil {
 		return nil, err
+	}
+	if own, kept := h.sources.summed.Peek(id); kept && bytes.Equal(own.digest, job.Closed.GetTotalDigest()) {
+		return own.data, limit.Reserve(ctx, len(own.data))
 	}
 	if job.Stage.Final() {
 		return nil, errEnded(id)
