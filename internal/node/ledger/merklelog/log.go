@@ -37,6 +37,8 @@ type Appender struct {
 	size uint64
 	// edge has the root of one full subtree for each set bit of size, largest first.
 	edge []tlog.Hash
+	// Memo, if set, is given each new hash, since the next proofs will need it.
+	Memo *Memo
 }
 
 // Open returns the appender that continues the log in db.
@@ -115,6 +117,7 @@ func (a *Appender) AppendHash(w pebble.Writer, root tlog.Hash) error {
 	}
 	a.edge = append(a.edge, root)
 	a.size++
+	a.Memo.putCompleted(index, completed)
 	return w.Set(key(HashPrefix, index), completed, nil)
 }
 

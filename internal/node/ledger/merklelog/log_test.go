@@ -86,3 +86,20 @@ func TestEveryTreeAgainstTheRFC(t *testing.T) {
 		}
 	}
 }
+
+func TestNewLeavesHaveTheirPathsInTheMemo(t *testing.T) {
+	const size = 70
+	db, empty := must(pebble.Open("", &pebble.Options{FS: vfs.NewMem()})), must(pebble.Open("", &pebble.Options{FS: vfs.NewMem()}))
+	defer db.Close()
+	defer empty.Close()
+	log := must(Open(db))
+	log.Memo = new(Memo)
+	for i := range size {
+		must(0, log.Append(db, fmt.Append(nil, i)))
+	}
+	for i := range uint64(size) {
+		if got, err := log.Memo.At(empty, size).Path(i); err != nil || !slices.EqualFunc(got, must(At(db, size).Path(i)), bytes.Equal) {
+			t.Errorf("leaf %d has the path %x: %v", i, got, err)
+		}
+	}
+}

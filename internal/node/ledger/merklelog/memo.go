@@ -75,3 +75,15 @@ func (m *Memo) put(index int64, hash tlog.Hash) {
 	defer lock.Unlock()
 	slot.after, slot.hash = index+1, hash
 }
+
+// putCompleted takes what is stored under [HashPrefix] for a leaf.
+func (m *Memo) putCompleted(leaf uint64, roots []byte) {
+	if m == nil {
+		return
+	}
+	m.makeRoom(2 * (leaf + 1))
+	first := tlog.StoredHashIndex(0, int64(leaf))
+	for level := range len(roots) / tlog.HashSize {
+		m.put(first+int64(level), tlog.Hash(roots[level*tlog.HashSize:]))
+	}
+}
