@@ -19,22 +19,12 @@ import (
 // catchUpWait is how long a caller waits for this gateway to read a leaf that another has shown. It is less than a client's patience.
 const catchUpWait = 750 * time.Millisecond
 
-var errHasNews = api.Refuse(api.Reason_REASON_UNAVAILABLE, "this gateway can now send news from the log; begin the watch again")
-
-// newsFor returns nil unless a watch can be served from the log.
-func (g *gateway) newsFor(request *api.WatchJobsRequest) *news.Feed {
-	if !request.OrNews || len(request.Operator) > 0 {
-		return nil
-	}
-	return g.path.News()
-}
-
-func watchNews(ctx context.Context, feed *news.Feed, request *api.WatchJobsRequest, send func(*api.WatchJobsResponse) error) error {
+func (g *gateway) watchNews(ctx context.Context, request *api.WatchJobsRequest, send func(*api.WatchJobsResponse) error) error {
 	keepalive, err := rpc.CheckWatch(request)
-	if err := cmp.Or(err, limit.Reserve(ctx, news.MostSent)); err != nil {
+	if err := cmp.Or(err, g.path.Ready(), limit.Reserve(ctx, news.MostSent)); err != nil {
 		return err
 	}
-	return feed.Watch(ctx, request.Ids, request.NewsFrom, keepalive, func(news *api.LogNews) error {
+	return g.path.News().Watch(ctx, request.Ids, request.NewsFrom, keepalive, func(news *api.LogNews) error {
 		limit.Work(ctx, perResponse)
 		return send(&api.WatchJobsResponse{News: news})
 	})
@@ -42,13 +32,12 @@ func watchNews(ctx context.Context, feed *news.Feed, request *api.WatchJobsReque
 
 // lookUpNews returns nil if the replicas must be asked.
 func (g *gateway) lookUpNews(ctx context.Context, request *api.GetJobRequest) *api.GetJobResponse {
-	feed := g.path.News()
-	if request.KnownLeaf == 0 || request.Id == 0 || feed == nil || request.WithKey || request.WithSerials || request.WithKeepers || request.WithAgreedRoll {
+	if request.KnownLeaf == 0 || request.Id == 0 || request.WithKey || request.WithSerials || request.WithKeepers || request.WithAgreedRoll {
 		return nil
 	}
 	waiting, cancel := context.WithTimeout(ctx, catchUpWait)
 	defer cancel()
-	response := &api.GetJobResponse{News: feed.LookUp(waiting, request.Id, request.KnownLeaf, g.path.Known)}
+	response := &api.GetJobResponse{News: g.path.News().LookUp(waiting, request.Id, request.KnownLeaf, g.path.Known)}
 	if response.News == nil {
 		return nil
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -57,6 +58,9 @@ func (o *observation) run(ctx context.Context) (*Result, error) {
 	var rechecks client.Rechecks
 	if err := o.prove(ctx, rechecks.Stage(nil)); err != nil {
 		return nil, err
+	}
+	if record := o.job.Record; record.Edition < genesis.FifthEdition && !record.Stage.Final() {
+		o.observer.needRecords()
 	}
 	var prepare <-chan time.Time
 	var overdue <-chan *time.Timer // set while a recheck waits for its turn

@@ -37,6 +37,8 @@ type Observer struct {
 	overdue   chan struct{}
 	ahead     chan struct{}
 	lookingUp chan struct{}
+	// needRecords has the streams bring whole records from now on. Before edition 5, only those show a poll's shares before its end.
+	needRecords func()
 
 	mu      sync.Mutex
 	waiters map[uint64]map[*waiter]bool
@@ -76,15 +78,26 @@ func (c *Client) NewObserver(ids ...uint64) *Observer {
 		lookingUp: make(chan struct{}, maxLookingUp),
 		waiters:   map[uint64]map[*waiter]bool{},
 	}
+	forNews, enough := context.WithCancel(ctx)
+	o.watch(forNews, ids, true)
+	o.needRecords = sync.OnceFunc(func() {
+		enough()
+		o.watch(ctx, ids, false)
+	})
+	return o
+}
+
+func (o *Observer) watch(ctx context.Context, ids []uint64, orNews bool) {
+	c := o.client
 	// Each stream has gateways of its own, or one failure would bring them together for good.
 	shares := make([][]string, min(observerStreams, len(c.Peers())))
 	for i, g := range c.Peers() {
 		shares[i%len(shares)] = append(shares[i%len(shares)], g.URL)
 	}
 	for _, urls := range shares {
-		go client.Watch(ctx, ledgerclient.ViaGateways(c.Trusted(), urls, c.HTTP()), &api.WatchJobsRequest{Ids: ids, WithTotal: true, WithProof: true, Brief: true, OrNews: true}, o.Hear)
+		request := &api.WatchJobsRequest{Ids: ids, WithTotal: true, WithProof: true, Brief: true, OrNews: orNews}
+		go client.Watch(ctx, ledgerclient.ViaGateways(c.Trusted(), urls, c.HTTP()), request, o.Hear)
 	}
-	return o
 }
 
 // Close ends the observer's watch. Calls of Await end with their own contexts.
