@@ -35,14 +35,14 @@ type started struct {
 	chain transcript.Chain
 	sums  []field.Element
 	tests []field.Element // each Q_c + M_c
-	// joined holds the values of the planes' sum on each of the product domains.
+	// joined holds the values of the planes' sum on each of the product runs.
 	joined [3][]field.Element
 }
 
 func newStarted(s shape) *started {
 	state := &started{sums: make([]field.Element, repetitions), tests: make([]field.Element, repetitions*s.testLen())}
-	for b := range state.joined {
-		state.joined[b] = make([]field.Element, s.planeRows()*s.rowLen)
+	for b, run := range s.productRuns() {
+		state.joined[b] = make([]field.Element, s.planeRows()*run.points)
 	}
 	return state
 }
@@ -53,8 +53,8 @@ func (p *prover) suspend() *started {
 	copy(state.sums, p.sums)
 	copy(state.tests, p.tests)
 	rows := p.joinPlanes(p.secrets.coefficients, p.polyLen())
-	for b, domain := range p.productDomains() {
-		evaluateRows(field.AsMatrix(state.joined[b], p.rowLen), rows, domain)
+	for b, run := range p.productRuns() {
+		evaluateRows(field.AsMatrix(state.joined[b], run.points), rows, run.Domain)
 	}
 	return state
 }
@@ -64,8 +64,8 @@ func (p *prover) resume(state *started) {
 	p.proof = field.AppendPacked(p.proof, state.sums)
 	copy(p.tests, state.tests)
 	p.onH = field.AsMatrix(state.joined[0], p.rowLen)
-	for b := range p.onCode {
-		p.onCode[b] = field.AsMatrix(state.joined[1+b], p.rowLen)
+	for b, run := range p.productRuns()[1:] {
+		p.onCode[b] = field.AsMatrix(state.joined[1+b], run.points)
 	}
 }
 
