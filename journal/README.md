@@ -40,6 +40,7 @@ before this repository and is not in it.
 | [shards-in-step](shards-in-step.md) | which box a poll prefers, why a shard with a dead box ended last, and what the leader pays for a close |
 | [keys-under-overload](keys-under-overload.md) | why edition 5 made fewer keys than 3.1 on full processors, and where a close spends them |
 | [keys-on-far-links](keys-on-far-links.md) | the round trips from a request to its key, and what a rolling restart adds |
+| [what-members-and-boxes-pay](what-members-and-boxes-pay.md) | a profile of operators and boxes in a close, a cheaper prover, and why neither halves |
 | [cheaper-keys](cheaper-keys.md) | huge pages, faster hashing and shorter queues; why the rest of a key is flat |
 | [twenty-thousand-open](twenty-thousand-open.md) | requests beside a long line, and a replica's locks and garbage at a large close |
 | [checkers-allowances](checkers-allowances.md) | which of the checkers' allowances were taken back, and why the rest stay |
