@@ -20,7 +20,9 @@ const (
 	// A total waits gatherTotals for company. One that has other polls waiting behind it also waits
 	// until convoysApart after the last convoy: a call that is spared then brings the last result sooner than one that is prompt.
 	gatherTotals, convoysApart = 3 * time.Millisecond, 100 * time.Millisecond
-	convoyBytes                = 1 << 20
+	// It waits that long for each convoy that is unanswered, up to mostApart. So the slower the ledger, the fewer calls it gets.
+	mostApart   = 3
+	convoyBytes = 1 << 20
 	// A replica that takes no total without its bytes is tried with one again after oldFor, since it may have been upgraded.
 	oldFor = time.Minute
 )
@@ -35,6 +37,7 @@ type road struct {
 	// next is being gathered, or nil.
 	next               *convoy
 	lastLeft, oldUntil time.Time
+	unanswered         int
 }
 
 type convoy struct {
@@ -98,7 +101,7 @@ func (c *Client) joinConvoy(replica int, request *api.SubmitTotalRequest, bare, 
 		return nil, 0
 	}
 	leaves := now.Add(gatherTotals)
-	if spaced := r.lastLeft.Add(convoysApart); inLine && spaced.After(leaves) {
+	if spaced := r.lastLeft.Add(convoysApart * time.Duration(min(max(r.unanswered, 1), mostApart))); inLine && spaced.After(leaves) {
 		leaves = spaced
 	}
 	if r.next != nil && (len(r.next.request.Totals) == protocol.MaxTotals || r.next.bytes+len(request.Total) > convoyBytes) {
@@ -129,16 +132,16 @@ func (c *Client) sendConvoy(replica int, r *road, group *convoy) {
 	if r.lastLeft = time.Now(); r.next == group {
 		r.next = nil
 	}
+	r.unanswered++
 	all.mu.Unlock()
-	if len(group.request.Totals) == 1 && group.bytes > 0 {
-		return
+	if len(group.request.Totals) > 1 || group.bytes == 0 {
+		ctx, cancel := hedge.WhileMoving(context.Background(), protocol.HeldLife)
+		group.response, group.err = c.intake.work.SubmitTotals(hedge.Pin(ctx, replica), &group.request)
+		cancel()
 	}
-	ctx, cancel := hedge.WhileMoving(context.Background(), protocol.HeldLife)
-	defer cancel()
-	group.response, group.err = c.intake.work.SubmitTotals(hedge.Pin(ctx, replica), &group.request)
-	if group.err == nil && len(group.response.Verdicts) == 0 {
-		all.mu.Lock()
-		defer all.mu.Unlock()
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if r.unanswered--; group.response != nil && len(group.response.Verdicts) == 0 {
 		r.oldUntil = time.Now().Add(oldFor)
 	}
 }
