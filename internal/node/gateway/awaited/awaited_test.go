@@ -338,6 +338,18 @@ func TestTheLedgerIsAskedAboutOneWhoLingersOnlyNearTheClose(t *testing.T) {
 	s.want(s.asked[ann] > 0, "the answer is there long before the close")
 }
 
+func TestTheLedgerIsNotAskedAboutOneWhoWaitsAMomentForAReceiptElsewhere(t *testing.T) {
+	s := usual(t).until(-v / 2)
+	for range 5 {
+		s.stub(ann)
+		s.until(s.now + 500)
+	}
+	s.want(s.asked[ann] == 0, "nobody is asked about so short a wait")
+	s.until(-1500).stub(number(8))
+	s.until(-100)
+	s.want(s.asked[number(8)] > 0, "one who could hold up the seal is asked about")
+}
+
 func TestAReplacedPassIsAnotherVoter(t *testing.T) {
 	s, renewed := usual(t).until(-1500), ann
 	renewed.Generation = 1

@@ -2,7 +2,11 @@ package awaited
 
 // How each voter counts in a beat, as time passes and the ledger answers.
 
-import "github.com/quorumglass/quorumglass/internal/protocol/intake"
+import (
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+)
 
 // A state is how a voter counts in a beat.
 type state int
@@ -43,11 +47,20 @@ func (c *Core) needsAnswer(v *voter) bool {
 // That matters only to a seal, so until the close is near it asks just once, as they are given up.
 // Those who wait for room are many just when the ledger is busy, so while any is away, only the silent are.
 func (c *Core) askIfDue(v *voter) {
-	lingers := v.state == expected && (v.poll.isNear(c.nowMs) || v.silentMs != 0) && c.worked-v.asked >= reviewEvery && (v.visits == 0 || c.cfg.HasRoom(v.Poll))
+	lingers := v.state == expected && (v.poll.isNear(c.nowMs) || v.silentMs != 0) && c.worked-v.asked >= c.lingeringFor(v.poll) && (v.visits == 0 || c.cfg.HasRoom(v.Poll))
 	if c.needsAnswer(v) || (lingers && (c.worked >= v.poll.backBy+reviewEvery || c.worked-v.heard > reviewEvery*3/2+c.lag)) {
 		v.asked = c.worked
 		c.cfg.Ask(v.Voter)
 	}
+}
+
+// lingeringFor is after how long a voter lingers. In the last V each voter waits at a second gateway, often for over a
+// second, and to ask about them all would be most of the ledger's work. So only a seal that is about to wait is in such a hurry.
+func (c *Core) lingeringFor(p *poll) time.Duration {
+	if c.nowMs < p.ClosesMs-(2*reviewEvery).Milliseconds() {
+		return intake.W + c.lag
+	}
+	return reviewEvery
 }
 
 func (c *Core) review(v *voter) {
