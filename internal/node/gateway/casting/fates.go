@@ -75,6 +75,7 @@ func (f finding) words(who awaited.Voter, timely bool) *api.Refusal {
 type fates struct {
 	env       *env
 	tell      func(awaited.Voter, finding)
+	isCounted func(awaited.Voter) bool
 	earlier   *earlierRows
 	inquiries chan struct{}
 	turn      atomic.Uint64
@@ -163,9 +164,17 @@ func (f *fates) inquire(id uint64, voters []awaited.Voter) {
 	k := f.env.keepers()
 	pool, quorum, began := k.Relayed.Pool, k.Era.Network.Signers, time.Now()
 	words, told, answers := map[word]int{}, map[int]bool{}, 0
+	// In a crowd, most questions are for stubs that their own rows have overtaken. Those lack only a receipt.
+	want, areCounted := quorum, !slices.ContainsFunc(voters, func(who awaited.Voter) bool { return !f.isCounted(who) })
+	if areCounted {
+		want = 1
+	}
 	_ = hedge.Run(ctx, hedge.Call[[]finding]{ // whoever is left untold is asked about again
-		Peers: pool.From(f.turn.Add(1)), Health: pool.Health, Want: quorum, Patience: f.env.Alive,
+		Peers: pool.From(f.turn.Add(1)), Health: pool.Health, Want: want, Patience: f.env.Alive,
 		Ask: func(ctx context.Context, replica int) ([]finding, error) {
+			if areCounted {
+				return finder{f, k.Relayed}.findRows(hedge.Pin(ctx, replica), record, voters, make([]finding, len(voters)))
+			}
 			return finder{f, k.Relayed}.find(hedge.Pin(ctx, replica), record, voters)
 		},
 		Weigh: func(_ int, findings []finding, err error) hedge.Verdict {
@@ -200,6 +209,11 @@ func (f finder) find(ctx context.Context, record *api.Job, voters []awaited.Vote
 	if err != nil {
 		return nil, err
 	}
+	return f.findRows(ctx, record, voters, findings)
+}
+
+// findRows adds to some findings what one replica proves.
+func (f finder) findRows(ctx context.Context, record *api.Job, voters []awaited.Voter, findings []finding) ([]finding, error) {
 	serials := make([]uint32, len(voters))
 	for i, who := range voters {
 		serials[i] = who.Serial
