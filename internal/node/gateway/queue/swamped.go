@@ -22,11 +22,13 @@ func (q *Queue[T]) Read() { q.ration.unspent = min(q.ration.unspent+1, roomEvery
 
 // Offer is [Queue.HasRoom] for a voter who is about to be told.
 func (q *Queue[T]) Offer(p Poll) bool {
-	if !q.cfg.Swamped() {
-		return q.HasRoom(p)
+	r, isSwamped := &q.ration, q.cfg.Swamped()
+	if !isSwamped && q.HasRoom(p) {
+		return true
 	}
-	r := &q.ration
-	if (r.served[p.ID] && r.unspent < roomEvery) || !q.hasPlace(p) {
+	// One that is only behind has the ration too. Or a large poll, whose voters ask first, would get a fixed few places while small polls' uploads took the rest.
+	isPaid := r.unspent >= roomEvery || (isSwamped && !r.served[p.ID])
+	if !isPaid || !q.hasPlace(p) {
 		return false
 	}
 	if r.served == nil {

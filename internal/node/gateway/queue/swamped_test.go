@@ -22,6 +22,21 @@ func TestASwampedGatewayGivesRoomInProportionToWhatItReads(t *testing.T) {
 	}
 }
 
+func TestAGatewayThatIsOnlyBehindGivesAsMuch(t *testing.T) {
+	const stubs = 8000
+	q, rooms := newQueue(1000, 64), 0
+	q.cfg.Behind = func() bool { return true }
+	push(t, q, 1, 20, 1)
+	for range stubs {
+		if q.Read(); q.Offer(Poll{ID: 1}) {
+			rooms++
+		}
+	}
+	if rooms != stubs/roomEvery {
+		t.Errorf("%d of %d stubs had room", rooms, stubs)
+	}
+}
+
 func TestASwampedGatewayRefusesFewerUploads(t *testing.T) {
 	q, taken := newSwampedQueue(), 0
 	for ; q.Admits(Poll{ID: 1}) == nil; taken++ {
