@@ -93,6 +93,17 @@ func TestAPollThatIsClearedWithRequestsUnreadSaysSo(t *testing.T) {
 	s.until(40_000).says(0, 0)
 }
 
+func TestABacklogHoldsTheSealPastVWhileTimelyVotersComeOutOfIt(t *testing.T) {
+	s := usual(t).until(-50_000)
+	s.SetLag(40 * time.Second)
+	s.until(v - 1000)
+	s.Enter(ann, Sighting{HereMs: closeMs - 11_000, FirstMs: closeMs - 11_000})
+	s.Leave(ann)
+	s.Taken(1, ann.Serial, 0, false)
+	s.until(v+1000).says(1, 1)
+	s.until(v+w).says(0, 1)
+}
+
 // A restart forgets who is away, and the seal warns of one only in the last minute.
 func TestNoPauseOutlastsTheWarningOfARestart(t *testing.T) {
 	s := usual(t).gather(90 * 80).until(-70_000)
