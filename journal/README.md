@@ -54,6 +54,7 @@ before this repository and is not in it.
 | [what-crush-lost](what-crush-lost.md) | why `crush` lost more voters than in 3.1, and how voters who were owed a receipt were lost |
 | [small-polls-in-the-lobby](small-polls-in-the-lobby.md) | how far other polls can be kept from a crowd, and why a ballot's CPU stays at 0.9 |
 | [turns-to-read](turns-to-read.md) | the stall of gateways on many cores, reproduced, and what a turn costs |
+| [stubs-wait-aside](stubs-wait-aside.md) | why uploads must pass stubs, the designs that did less, and what else gateways did to `nation` |
 | [gateway-3](gateway-3.md) | who a gateway awaits, its one queue, and what overload still costs |
 | [members-of-version-3](members-of-version-3.md) | when a member opens, notes and prepares, and how it learns of a moved close |
 | [checking-work-at-a-box](checking-work-at-a-box.md) | what a box knows of its polls, when it says that it is behind, and what a dealing or a share costs it |

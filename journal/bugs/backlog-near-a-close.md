@@ -1,6 +1,6 @@
 # A backlog near a close starves its own ballots
 
-**Partly mended.**
+**Mended behind a proxy that speaks plain HTTP/2, and partly elsewhere.**
 
 **Found by** [`nation`](../nation.md#the-whole-again), which lost 1.9 million owed voters, and on one machine by an independent test of version 4.0.
 
@@ -11,7 +11,7 @@ The same crowd, further from its close, is counted in 54 to 75 s.
 
 **Cause.** Near a close a waiting voter tries every gateway, so the work is voters times gateways. Nearly every stub got room, so voters heard no pauses, and uploaded several times. A gateway that had yet to read its voters had paused nobody, so it did not take itself for overloaded, and sent stores of two or three ballots. And slow knocks multiplied.
 
-**Fix so far.** It is all at the gateway, so older clients gain too.
+**Fix.** [Uploads pass stubs](../stubs-wait-aside.md), and the stubs of voters who have been counted and gone are dropped unread. That has the measurements. The rest of this entry is the first mend, which serves any connection. It is all at the gateway, so older clients gain too.
 
 - A gateway that is behind keeps its stores large.
 - One that is W behind gives room for one request in eight, and once a second to any poll. It lets 1,024 uploads wait for a shard before it refuses one.
@@ -31,7 +31,7 @@ An earlier prototype of the same measured each part alone, in single runs on a b
 
 **Cost.** A swamped gateway gives no evidence about the others' URLs, or its own link. Its results already warn.
 
-**What is left.** The prototype still lost some 5,000 on a host at two thirds of its speed, and 16,000 when the crowd came in the last 10 s. Beyond a minute of lag, voters hang up before each answer, and the gateway works for nobody. Large gateways are not measured.
+**What the first mend left.** The prototype still lost some 5,000 on a host at two thirds of its speed, and 16,000 when the crowd came in the last 10 s. Beyond a minute of lag, voters hang up before each answer, and the gateway works for nobody. Large gateways are not measured.
 
 **Tests.** `TestASwampedGatewayGivesRoomInProportionToWhatItReads`, `TestASwampedGatewayRefusesFewerUploads` and `TestAGatewayWithALongBreakKnocksOnlyAtItsOwnURL`.
-`TestBugABacklogNearACloseStarvesItsBallots` is expected to fail, and `TestABacklogThatIsFarFromACloseDrains` is its control.
+`TestABacklogNearACloseKeepsHalfOfTheBestRate` plays the crowd in the model, and package `siding` has the tests of the sorting. `TestBugABacklogThatIsReadInOrderStarvesItsBallots` is expected to fail.

@@ -196,10 +196,10 @@ func TestNewcomersLeaveTheBacklogHalfOfTheTurns(t *testing.T) {
 			s.crowd(2)
 			time.Sleep(lookEvery)
 		}
-		if s.input.mu.Lock(); s.input.waiting.Front().Value.(time.Time).Before(later) {
+		if s.input.through.mu.Lock(); s.input.through.waiting.Front().Value.(time.Time).Before(later) {
 			t.Error("some of the first crowd are still waiting")
 		}
-		s.input.mu.Unlock()
+		s.input.through.mu.Unlock()
 		time.Sleep(10 * crowd * lookEvery)
 	})
 }

@@ -2,7 +2,6 @@ package limit
 
 import (
 	"bytes"
-	"container/list"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -10,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/quorumglass/quorumglass/internal/net/siding"
 	"github.com/quorumglass/quorumglass/internal/sys/lag"
 )
 
@@ -39,6 +39,8 @@ const (
 type Input struct {
 	// Proxied says that any connection may be a reverse proxy's. It must be set before the input is used.
 	Proxied bool
+	// Stubs, if set, has those of plain HTTP/2 wait aside, while other requests pass. The same goes for it.
+	Stubs *siding.Rule
 
 	queue *Queue
 	// idle reports whether the other processors are about to run out of goroutines. It cannot wait until none is
@@ -49,15 +51,8 @@ type Input struct {
 	delays delays
 	lobby  atomic.Pointer[lobby]
 
-	mu sync.Mutex
-	// Each has the oldest of the bytes that waited in some stretch of time. The second began with the first.
-	waits [2]wait
-	// waiting has when the bytes came of each read that is in the queue, the longest there first.
-	waiting list.List
+	through, aside unread
 }
-
-// A wait is a sign that bytes as old as these may still be unread. It is believed for as long as it lasted, up to a second.
-type wait struct{ came, until time.Time }
 
 // NewInput returns one that waits in a queue.
 func NewInput(queue *Queue) *Input {
@@ -87,49 +82,11 @@ func (in *Input) LobbyWait() time.Duration {
 	return wait
 }
 
-// Oldest estimates when the oldest bytes came that still wait for a turn. With none, that is now.
-func (in *Input) Oldest() time.Time {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	now := time.Now()
-	if !now.Before(in.waits[0].until) {
-		in.waits = [2]wait{in.waits[1]}
-	}
-	oldest := now
-	if first := in.waiting.Front(); first != nil {
-		oldest = first.Value.(time.Time)
-	}
-	for _, w := range in.waits {
-		if now.Before(w.until) && w.came.Before(oldest) {
-			oldest = w.came
-		}
-	}
-	return oldest
-}
+// Oldest estimates when the oldest bytes came that still wait for a turn. With none, that is now. It leaves out stubs that wait aside.
+func (in *Input) Oldest() time.Time { return in.through.oldest() }
 
-// list notes that bytes which came at some time are in the queue, until done is called.
-func (in *Input) list(came time.Time) (done func()) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	listed := in.waiting.PushBack(came)
-	return func() {
-		in.mu.Lock()
-		defer in.mu.Unlock()
-		in.waiting.Remove(listed)
-	}
-}
-
-func (in *Input) waited(came time.Time) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	w, now := &in.waits[1], time.Now()
-	if !now.Before(w.until) || came.Before(w.came) {
-		w.came = came
-	}
-	if until := now.Add(min(now.Sub(came), time.Second)); until.After(w.until) {
-		w.until = until
-	}
-}
+// OldestAside is [Input.Oldest] for those stubs.
+func (in *Input) OldestAside() time.Time { return in.aside.oldest() }
 
 type chunk struct {
 	data []byte
@@ -147,29 +104,41 @@ func (c *Conn) Came() time.Time {
 }
 
 // Read returns in the connection's turn.
-func (c *Conn) Read(buffer []byte) (n int, err error) {
-	in := c.listener.input
-	if in == nil {
+func (c *Conn) Read(buffer []byte) (int, error) {
+	if c.listener.input == nil {
 		return c.Conn.Read(buffer)
 	}
-	n, came := c.takeAhead(buffer)
-	if n == 0 {
-		if n, came, err = c.readFresh(buffer); n == 0 {
-			return n, err
-		}
+	if sorter := c.sorter.Load(); sorter != nil {
+		return c.readSorted(sorter, buffer)
+	}
+	n, came, err := c.readUnsorted(buffer)
+	if n > 0 {
+		c.takeTurn(came, c.unansweredSince(came), time.Time{})
+	}
+	return n, err
+}
+
+// takeTurn is for a read of bytes that came at some time. The other two are since when the connection's
+// bytes have waited, in order and aside. Any of them is zero if it does not apply.
+func (c *Conn) takeTurn(came, through, aside time.Time) {
+	in, since := c.listener.input, through
+	if since.IsZero() || (!aside.IsZero() && aside.Before(since)) {
+		since = aside
 	}
 	var turn chan struct{}
 	as, needsTurn := c.reader.countRead()
 	if needsTurn {
 		turn = in.join(c.caller, as)
 	}
-	behind := turn != nil || time.Since(came) >= aheadEvery
+	behind := turn != nil || time.Since(since) >= aheadEvery || (!came.IsZero() && time.Since(came) >= aheadEvery)
 	if behind {
 		c.readAhead()
 	}
 	var inTurn time.Duration
 	if turn != nil {
-		defer in.list(c.unansweredSince(came))() // until its delay is noted, which a beat must have before it clears a poll
+		// They are listed until the delay is noted, which a beat must have before it clears a poll.
+		defer in.through.list(through)()
+		defer in.aside.list(aside)()
 		resume := c.deadlines.pause(c.Conn)
 		inTurn = c.claim.wait(func() { c.await(turn) })
 		resume()
@@ -177,19 +146,24 @@ func (c *Conn) Read(buffer []byte) (n int, err error) {
 	if needsTurn {
 		c.reader.beginTurn()
 	}
-	since := c.unansweredSince(came)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.came = came
-	if behind {
-		in.waited(since)
-		c.noteDelay(time.Since(since), inTurn)
+	if !came.IsZero() {
+		c.came = came
 	}
-	return n, err
+	if behind {
+		in.through.waited(c.afterAnswer(through))
+		in.aside.waited(aside)
+		c.noteDelay(time.Since(c.afterAnswer(since)), inTurn)
+	}
 }
 
 // await returns in a turn. A voter's stub may come meanwhile, and must not be dated by the end of that wait.
 func (c *Conn) await(turn <-chan struct{}) {
+	if c.sorter.Load() != nil { // it reads on by itself
+		<-turn
+		return
+	}
 	c.mu.Lock()
 	every := aheadInLine
 	if c.carriesMany() { // the kernel dates only the last bytes, which would be another voter's
@@ -210,6 +184,8 @@ type reader struct {
 	// The present turn ends after the read turnEnds or at lapses, and the present visit after the read visitEnds.
 	reads, turnEnds, visitEnds uint64
 	lapses                     time.Time
+	// preface is what has yet to come for the connection to be sorted, or empty if that is settled.
+	preface string
 }
 
 func (r *reader) countRead() (as precedence, needsTurn bool) {
@@ -227,6 +203,14 @@ func (r *reader) countRead() (as precedence, needsTurn bool) {
 
 func (r *reader) beginTurn() {
 	r.turnEnds, r.lapses = min(r.reads+readsPerTurn-1, r.visitEnds), time.Now().Add(turnLasts)
+}
+
+// readDated takes what has been read ahead, or else waits for more.
+func (c *Conn) readDated(buffer []byte) (n int, came time.Time, err error) {
+	if n, came = c.takeAhead(buffer); n > 0 {
+		return n, came, nil
+	}
+	return c.readFresh(buffer)
 }
 
 // readFresh waits for bytes. Of a trunk it takes what else has come too.
@@ -261,6 +245,10 @@ func (c *Conn) noteAnswered() {
 func (c *Conn) unansweredSince(came time.Time) time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.afterAnswer(came)
+}
+
+func (c *Conn) afterAnswer(came time.Time) time.Time {
 	if came.Before(c.answered) {
 		return c.answered
 	}
@@ -289,17 +277,13 @@ var scratch = sync.Pool{New: func() any { return new([stride]byte) }}
 func (c *Conn) readAhead() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.closed || time.Since(c.lookedAhead) < aheadEvery {
+	if c.closed || c.sorter.Load() != nil || time.Since(c.lookedAhead) < aheadEvery {
 		return
 	}
 	c.lookedAhead = time.Now()
 	buffer := scratch.Get().(*[stride]byte)
 	defer scratch.Put(buffer)
-	most := mostAheadOfOne
-	if c.carriesMany() {
-		most = mostAheadOfMany
-	}
-	for n := stride; n == stride && c.aheadSize < most && c.listener.input.ahead.Load() < mostAhead; {
+	for n := stride; n == stride && c.mayReadAhead(); {
 		if n = readNow(c.Conn, buffer[:]); n > 0 {
 			c.ahead = append(c.ahead, chunk{bytes.Clone(buffer[:n]), lastCame(c.Conn)})
 			c.chargeAhead(n + perChunk)
@@ -307,7 +291,15 @@ func (c *Conn) readAhead() {
 	}
 }
 
-// chargeAhead needs c.mu held.
+// mayReadAhead and chargeAhead need c.mu held.
+func (c *Conn) mayReadAhead() bool {
+	most := mostAheadOfOne
+	if c.carriesMany() {
+		most = mostAheadOfMany
+	}
+	return c.aheadSize < most && c.listener.input.ahead.Load() < mostAhead
+}
+
 func (c *Conn) chargeAhead(size int) {
 	if c.aheadSize += size; size != 0 {
 		c.listener.input.ahead.Add(int64(size))

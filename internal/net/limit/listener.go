@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/net/siding"
 )
 
 const (
@@ -97,6 +99,9 @@ func (l *listener) take() (*Conn, error) {
 			c.claim = new(claim)
 			c.claim.renew()
 		}
+		if l.input != nil && l.input.Stubs != nil {
+			c.reader.preface = siding.Preface
+		}
 		return c, nil
 	}
 }
@@ -107,6 +112,7 @@ type Conn struct {
 	listener *listener
 	caller   Caller
 	trunk    atomic.Pointer[trunk]
+	sorter   atomic.Pointer[siding.Sorter]
 	claim    *claim
 	// Only Read uses reader.
 	reader    reader
@@ -184,6 +190,9 @@ func (c *Conn) OnClose(f func()) {
 
 // Close gives the connection's place back.
 func (c *Conn) Close() error {
+	if sorter := c.sorter.Load(); sorter != nil {
+		sorter.Close()
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.closed && c.onClose != nil {

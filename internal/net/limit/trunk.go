@@ -47,8 +47,7 @@ func (c *Conn) IsShared() bool {
 	return c.requests >= trunkAfter
 }
 
-// Write may return a few milliseconds before the bytes are sent.
-func (c *Conn) Write(data []byte) (int, error) {
+func (c *Conn) send(data []byte) (int, error) {
 	t := c.trunk.Load()
 	if t == nil {
 		return c.Conn.Write(data)

@@ -5,7 +5,10 @@ import (
 	"net"
 	"net/http"
 
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/net/siding"
 )
 
 const (
@@ -83,8 +86,9 @@ func newLimits(config Config) *limits {
 }
 
 // listen must be called once, before anything is served.
-func (l *limits) listen(inner net.Listener, isTLS bool) net.Listener {
+func (l *limits) listen(inner net.Listener, isTLS bool, isMoot func(stub []byte) bool) net.Listener {
 	if !isTLS {
+		l.input.Stubs = &siding.Rule{Path: rpc.StubPath, MaxBody: ballot.MaxStubSize, IsMoot: isMoot}
 		limit.FitDescriptors(l.public, l.voters)
 		return limit.ListenWith(inner, l.public, l.input)
 	}

@@ -168,27 +168,40 @@ func TestBugSmallPollsWaitBehindAHotOnesHandshakes(t *testing.T) {
 	playSmallPolls(t, crowd.Apart)
 }
 
-// Voters come at 70% of what these gateways can take. If each replaced a stub that was unread after 30 s, none would hear an answer.
 // lateCrowd is 20,000 voters who come in 5 s to twelve slow gateways, and have 110 s.
-func lateCrowd(closes time.Duration) crowd.Outcome {
+func lateCrowd(closes, handshake time.Duration) crowd.Outcome {
 	costs := crowd.Apart.Times(12)
-	costs.Handshake = 0
+	costs.Handshake = handshake
 	poll := crowd.Poll{Voters: 20000, PerSecond: 4000, Closes: closes, Grace: 110*second - closes}
 	return crowd.Case{Polls: []crowd.Poll{poll}, Gateways: 12, Costs: costs, Lasts: 110 * second}.Play()[0]
 }
 
 func TestABacklogThatIsFarFromACloseDrains(t *testing.T) {
 	t.Parallel()
-	wantAllCounted(t, lateCrowd(100*second))
+	wantAllCounted(t, lateCrowd(100*second, 0))
 }
 
-func TestBugABacklogNearACloseStarvesItsBallots(t *testing.T) {
+func TestABacklogNearACloseKeepsHalfOfTheBestRate(t *testing.T) {
+	t.Parallel()
+	const best = 1000
+	o := lateCrowd(10*second, 0)
+	wantAllCounted(t, o)
+	for from := 0 * second; from+10*second < o.Sealed*9/10; from += second {
+		if rate := o.Rate(from, from+10*second); rate < best/2 {
+			t.Errorf("from %v, %.0f receipts come in a second", from, rate)
+		}
+	}
+}
+
+// With a connection for each request, as behind a proxy that speaks HTTP/1.1, they are read in order.
+func TestBugABacklogThatIsReadInOrderStarvesItsBallots(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
-	wantAllCounted(t, lateCrowd(10*second))
+	wantAllCounted(t, lateCrowd(10*second, time.Microsecond))
 }
 
+// Voters come at 70% of what these gateways can take. If each replaced a stub that was unread after 30 s, none would hear an answer.
 func TestGatewaysThatAreHalfAMinuteBehindCatchUp(t *testing.T) {
 	t.Parallel()
 	o := crowd.Case{

@@ -1,0 +1,54 @@
+# Stubs wait aside
+
+**The problem.** [A backlog near a close starves its own ballots](bugs/backlog-near-a-close.md), and rations of room had only narrowed that.
+Two gateways on one core take 1,300 ballots a second with 30% of it idle. When 3,000 voters a second came in the last 10 s, they gave 130 to 230, and read 4,000 stubs a second.
+
+**Why voters try up to 14 gateways.** One who has heard two long pauses adds a gateway after 16, 24 and 32 s. One who hears nothing adds them after 2, 3 and 4 s, and so reaches 12 in 44 s. That is what gets a voter past gateways that hang, so it cannot be slowed.
+A gateway that lags is silent, and its lag is then fed by those stubs. A voter who does get room has their upload wait out the whole lag again, and goes on widening meanwhile.
+
+## The options, in the model
+
+These are from `lab/crowd`. In the first column 20,000 voters come in 5 s to twelve slow gateways, and their ballots need 20 s. The second is `nation` in small: twelve gateways at 63% of their best rate, whose boxes take half of the load for 40 s, with the close at 100 s and the last moment at 130.
+
+| Design | Seconds to 99% of the receipts; the worst ten seconds, of the best rate | Voters never counted, of about 62,000 |
+|---|--:|--:|
+| Requests in order, as before | 147; 4% | a quarter |
+| Room for every stub | sealed without 14,000 | 19,351 |
+| Clients slow down after the close | 122; 5% | 19,555 |
+| And a stub costs half if its voter has gone | 86; 6% | 16,384 |
+| Room for every stub, and those cost a tenth | 70; 15% | 10,518 |
+| Stubs wait in their handlers, at 45% of their cost, with no bound on memory | 65; 9% | 10,011 |
+| The same, with 16,000 places for each core | 107; 5% | 16,602 |
+| Uploads pass stubs | 45; 37% | 3,841 |
+| **Uploads pass, and moot stubs cost a tenth** | **34; 57%** | **none** |
+
+With the last, the rate was the same at three and at ten times the load, and with two gateways or twelve: 62 to 65% of the best. The rest goes on the two or three stubs that each voter still has served.
+
+**Wrong guess:** that a cheaper handler would do. In a profile, signatures and tickets were an eighth of the time, and most of the rest was the server's own work on HTTP/2, before and after the handler. So a stub must wait before the server has parsed it.
+
+## The design
+
+Package `siding` lies between a plain connection of HTTP/2 and Go's server. It keeps a stub as dated bytes, and lets two other requests pass each. It drops one whose voter has hung up, but only if they are counted or their poll has ended.
+Any other may hold the only date from before the close, and its voter is owed a warning.
+
+- Streams get new numbers, and headers are written out in full, since both depend on order. Dropped data is made up for by as much on a closed stream, for which the server returns the window. Everything else stays the server's.
+- A server of our own would also have made live stubs cheaper. It was not built: it would face the public, and have to repeat all of Go's defences.
+- Stubs that wait aside hold seals and count as a break, as unread bytes do. They do not stop room, and lengthen no pause.
+
+MEASURED
+
+## Cost, and what is left
+
+- A stub waits longer than it did, since ballots have most of the time. So do its ticket, and the seals of other polls, for up to V.
+- Each byte is copied once more. The sorter was 4% of an overloaded gateway's time.
+- **Only plain HTTP/2 is sorted.** Behind nginx, which speaks HTTP/1.1, requests are still read in order. With its own TLS a gateway has the lobby, where a voter's first stub waits behind uploads, but a connection that many share is not sorted.
+- 80% of the best rate at a close is out of reach: near a close every voter has two stubs served, at 0.2 ms each, beside 0.55 for the ballot.
+
+## What else gateways did to `nation`
+
+These were found by reading, and their gains were not measured.
+
+- **Questions about voters who linger.** From 30 s before a close, every voter has a stub at a second gateway. If their receipt took over a second, that gateway made two calls at each of three replicas, to learn whether they had been refused. With 600 polls, few shared a call. It now waits W and its lag, until 2 s before the close.
+- **Stubs that their rows had overtaken** cost the same six calls, though one replica's receipt proves itself. They now cost one.
+- **The large poll's share.** From 0.4 to 3 s behind, a gateway gave room for 32 ballots a second, less those that came unasked. Near a close only a large poll's voters ask, so they got almost none. They now get room for one request in eight.
+- **Not changed:** when the ledger is the limit, shards with a backlog get equal windows. To favour the large poll would take from the small ones. `/metrics` now shows the windows.
