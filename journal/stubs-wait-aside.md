@@ -46,7 +46,11 @@ MEASURED
 
 ## What else gateways did to `nation`
 
-These were found by reading, and their gains were not measured.
+**Idle processors.** One gateway of four cores was sent stubs without end, on 256 connections. It left a third of them idle, as in `nation`, and served 21,500 a second, or 22,900 before the sorter.
+Turns were given when a reader found the process idle, or by a timer. Readers come back while their handlers still run, so the last handler ended with nobody to see it, and the timer took a millisecond.
+A request that ends now has turns given too. The cores were then 98% busy, and it served 28,700. Each is one run.
+
+The rest were found by reading, and their gains were not measured.
 
 - **Questions about voters who linger.** From 30 s before a close, every voter has a stub at a second gateway. If their receipt took over a second, that gateway made two calls at each of three replicas, to learn whether they had been refused. With 600 polls, few shared a call. It now waits W and its lag, until 2 s before the close.
 - **Stubs that their rows had overtaken** cost the same six calls, though one replica's receipt proves itself. They now cost one.

@@ -82,7 +82,7 @@ type Route struct {
 func (a *Allowance) Serve(w http.ResponseWriter, r *http.Request, caller Caller, route Route) {
 	t, ctx := newTicket(w, r, a, caller)
 	err := t.serve(r.WithContext(ctx), route)
-	if r.ProtoMajor == 1 {
+	if t.conn.noteEnded(); r.ProtoMajor == 1 {
 		t.conn.noteAnswered()
 	} else {
 		t.conn.noteShared()

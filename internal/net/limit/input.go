@@ -70,6 +70,16 @@ func (in *Input) join(caller Caller, as precedence) chan struct{} {
 	return turn
 }
 
+// noteEnded is told of each request that ends. Handlers outlast the reads that woke them, so the last may end with no reader left to see that.
+func (c *Conn) noteEnded() {
+	if c == nil || c.listener.input == nil {
+		return
+	}
+	if in := c.listener.input; in.queue.Waiting() > 0 && in.idle() {
+		in.queue.lookNow()
+	}
+}
+
 // keepsWaiting reports whether any connection waits for a turn, or to be let in.
 func (in *Input) keepsWaiting() bool {
 	_, isOccupied := in.lobby.Load().longestWait()

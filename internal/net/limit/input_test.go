@@ -96,6 +96,21 @@ func TestAMomentsCrowdDoesNotKeepIdleProcessorsFromReading(t *testing.T) {
 	})
 }
 
+func TestARequestThatEndsAmongIdleProcessorsHasTurnsGiven(t *testing.T) {
+	input, _, conn := connectToACrowd(t)
+	defer conn.Close()
+	input.idle, input.queue.looking = func() bool { return false }, true // so no timer looks
+	turn := input.join(Caller{}, inOrder)
+	input.idle, input.queue.room = func() bool { return true }, func() int { return 1 }
+	request := httptest.NewRequestWithContext(WithConn(t.Context(), conn), http.MethodGet, "/", nil)
+	(&Allowance{Memory: NewBudget(1<<20, 1<<20)}).Serve(httptest.NewRecorder(), request, Caller{}, Route{Serve: Bodiless(http.NotFoundHandler())})
+	select {
+	case <-turn:
+	default:
+		t.Error("a connection still waits for its turn")
+	}
+}
+
 func TestATurnIsGoodForAFewReadsThatFollowAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var r reader
