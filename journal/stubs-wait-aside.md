@@ -35,7 +35,17 @@ Any other may hold the only date from before the close, and its voter is owed a 
 - A server of our own would also have made live stubs cheaper. It was not built: it would face the public, and have to repeat all of Go's defences.
 - Stubs that wait aside hold seals and count as a break, as unread bytes do. They do not stop room, and lengthen no pause.
 
-MEASURED
+## On real nodes
+
+The gateways shared one core, and the other nodes two, on a machine that others kept very busy. Voters used the unchanged client of version 4.0 on shared connections. Each cell is one run.
+
+| Case | Before | With stubs aside |
+|---|--:|--:|
+| Two gateways, 80 ms from the keepers, and 30,000 voters in the last 10 s: the last receipt; the worst ten seconds | 55 s; 140 a second | 36 s; 770 |
+| Twelve, and 20,000 in 5 s, 30 s before the close: the last receipt | 80 s | 60 s |
+| Twelve, and 20,000 in the last 10 s, who have 100 s more | 14,373 never counted | all counted in 70 s |
+
+In the first case, a build whose pauses lasted as long as the stubs' lag took 55 s too: that line ends suddenly, once the rest of it is moot, and the gateways then idled.
 
 ## Cost, and what is left
 
