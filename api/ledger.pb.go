@@ -1509,8 +1509,12 @@ type ListJobsRequest struct {
 	// it may give only the ids and stages.
 	Roll            uint64 `protobuf:"varint,22,opt,name=roll,proto3" json:"roll,omitempty"`
 	UnsealedSinceMs int64  `protobuf:"varint,23,opt,name=unsealed_since_ms,json=unsealedSinceMs,proto3" json:"unsealed_since_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With a roll: 16 random bytes, for which replicas sign the list. It may then give only the ids. Version 4.0 ignores this.
+	Challenge []byte `protobuf:"bytes,24,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	// With a challenge: leave out the polls that do not admit this cell.
+	Cell          *uint32 `protobuf:"varint,25,opt,name=cell,proto3,oneof" json:"cell,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListJobsRequest) Reset() {
@@ -1620,6 +1624,20 @@ func (x *ListJobsRequest) GetUnsealedSinceMs() int64 {
 	return 0
 }
 
+func (x *ListJobsRequest) GetChallenge() []byte {
+	if x != nil {
+		return x.Challenge
+	}
+	return nil
+}
+
+func (x *ListJobsRequest) GetCell() uint32 {
+	if x != nil && x.Cell != nil {
+		return *x.Cell
+	}
+	return 0
+}
+
 type ListJobsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Jobs  []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
@@ -1628,8 +1646,10 @@ type ListJobsResponse struct {
 	// For a roll: no poll is left out that has been unsealed since this time. It is later than the time
 	// that was asked for if that was too long ago. Version 3.1 leaves it zero, and ignores the roll.
 	CompleteSinceMs int64 `protobuf:"varint,3,opt,name=complete_since_ms,json=completeSinceMs,proto3" json:"complete_since_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For a challenge: a replica gives its own, and a gateway gathers Q.
+	Words         []*ListJobsResponse_Word `protobuf:"bytes,4,rep,name=words,proto3" json:"words,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListJobsResponse) Reset() {
@@ -1681,6 +1701,13 @@ func (x *ListJobsResponse) GetCompleteSinceMs() int64 {
 		return x.CompleteSinceMs
 	}
 	return 0
+}
+
+func (x *ListJobsResponse) GetWords() []*ListJobsResponse_Word {
+	if x != nil {
+		return x.Words
+	}
+	return nil
 }
 
 type WatchJobsRequest struct {
@@ -3276,6 +3303,68 @@ func (x *GetSettingsResponse_Dropped) GetTimeMs() int64 {
 	return 0
 }
 
+// Word is a replica's signature of the list, at some time of the ledger's. docs/formats-3.md says what is signed.
+type ListJobsResponse_Word struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Numbered from 1.
+	Replica       uint32 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	TimeMs        int64  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListJobsResponse_Word) Reset() {
+	*x = ListJobsResponse_Word{}
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListJobsResponse_Word) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListJobsResponse_Word) ProtoMessage() {}
+
+func (x *ListJobsResponse_Word) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListJobsResponse_Word.ProtoReflect.Descriptor instead.
+func (*ListJobsResponse_Word) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{23, 0}
+}
+
+func (x *ListJobsResponse_Word) GetReplica() uint32 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *ListJobsResponse_Word) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *ListJobsResponse_Word) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 type WatchJobsResponse_Update struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -3290,7 +3379,7 @@ type WatchJobsResponse_Update struct {
 
 func (x *WatchJobsResponse_Update) Reset() {
 	*x = WatchJobsResponse_Update{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[49]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3302,7 +3391,7 @@ func (x *WatchJobsResponse_Update) String() string {
 func (*WatchJobsResponse_Update) ProtoMessage() {}
 
 func (x *WatchJobsResponse_Update) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[49]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3464,7 +3553,7 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\aLogNews\x120\n" +
 	"\x06proofs\x18\x01 \x03(\v2\x18.quorumglass.v1.LogProofR\x06proofs\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\x04R\x04next\"\xc1\x02\n" +
+	"\x04next\x18\x03 \x01(\x04R\x04next\"\x81\x03\n" +
 	"\x0fListJobsRequest\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1b\n" +
@@ -3477,11 +3566,19 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"listedOnly\x12\x14\n" +
 	"\x05title\x18\x15 \x01(\tR\x05title\x12\x12\n" +
 	"\x04roll\x18\x16 \x01(\x04R\x04roll\x12*\n" +
-	"\x11unsealed_since_ms\x18\x17 \x01(\x03R\x0funsealedSinceMs\"{\n" +
+	"\x11unsealed_since_ms\x18\x17 \x01(\x03R\x0funsealedSinceMs\x12\x1c\n" +
+	"\tchallenge\x18\x18 \x01(\fR\tchallenge\x12\x17\n" +
+	"\x04cell\x18\x19 \x01(\rH\x00R\x04cell\x88\x01\x01B\a\n" +
+	"\x05_cell\"\x91\x02\n" +
 	"\x10ListJobsResponse\x12'\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x13.quorumglass.v1.JobR\x04jobs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12*\n" +
-	"\x11complete_since_ms\x18\x03 \x01(\x03R\x0fcompleteSinceMs\"\x89\x04\n" +
+	"\x11complete_since_ms\x18\x03 \x01(\x03R\x0fcompleteSinceMs\x12;\n" +
+	"\x05words\x18\x04 \x03(\v2%.quorumglass.v1.ListJobsResponse.WordR\x05words\x1aW\n" +
+	"\x04Word\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\rR\areplica\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x89\x04\n" +
 	"\x10WatchJobsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\fR\boperator\x12%\n" +
@@ -3638,7 +3735,7 @@ func file_quorumglass_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_quorumglass_v1_ledger_proto_rawDescData
 }
 
-var file_quorumglass_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_quorumglass_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_quorumglass_v1_ledger_proto_goTypes = []any{
 	(*SubmitRequest)(nil),               // 0: quorumglass.v1.SubmitRequest
 	(*SubmitResponse)(nil),              // 1: quorumglass.v1.SubmitResponse
@@ -3689,115 +3786,117 @@ var file_quorumglass_v1_ledger_proto_goTypes = []any{
 	(*GetErasRequest)(nil),              // 46: quorumglass.v1.GetErasRequest
 	(*GetErasResponse)(nil),             // 47: quorumglass.v1.GetErasResponse
 	(*GetSettingsResponse_Dropped)(nil), // 48: quorumglass.v1.GetSettingsResponse.Dropped
-	(*WatchJobsResponse_Update)(nil),    // 49: quorumglass.v1.WatchJobsResponse.Update
-	(*SignedWrite)(nil),                 // 50: quorumglass.v1.SignedWrite
-	(*Outcome)(nil),                     // 51: quorumglass.v1.Outcome
-	(*LogProof)(nil),                    // 52: quorumglass.v1.LogProof
-	(*RowProof)(nil),                    // 53: quorumglass.v1.RowProof
-	(*TurnProof)(nil),                   // 54: quorumglass.v1.TurnProof
-	(*LogHead)(nil),                     // 55: quorumglass.v1.LogHead
-	(*Refusal_Signature)(nil),           // 56: quorumglass.v1.Refusal.Signature
-	(*JobSpec)(nil),                     // 57: quorumglass.v1.JobSpec
-	(*Operator)(nil),                    // 58: quorumglass.v1.Operator
-	(Stage)(0),                          // 59: quorumglass.v1.Stage
-	(*Job)(nil),                         // 60: quorumglass.v1.Job
-	(*Keeper)(nil),                      // 61: quorumglass.v1.Keeper
-	(*Batch)(nil),                       // 62: quorumglass.v1.Batch
-	(*VoterRoll)(nil),                   // 63: quorumglass.v1.VoterRoll
-	(*Receipt)(nil),                     // 64: quorumglass.v1.Receipt
+	(*ListJobsResponse_Word)(nil),       // 49: quorumglass.v1.ListJobsResponse.Word
+	(*WatchJobsResponse_Update)(nil),    // 50: quorumglass.v1.WatchJobsResponse.Update
+	(*SignedWrite)(nil),                 // 51: quorumglass.v1.SignedWrite
+	(*Outcome)(nil),                     // 52: quorumglass.v1.Outcome
+	(*LogProof)(nil),                    // 53: quorumglass.v1.LogProof
+	(*RowProof)(nil),                    // 54: quorumglass.v1.RowProof
+	(*TurnProof)(nil),                   // 55: quorumglass.v1.TurnProof
+	(*LogHead)(nil),                     // 56: quorumglass.v1.LogHead
+	(*Refusal_Signature)(nil),           // 57: quorumglass.v1.Refusal.Signature
+	(*JobSpec)(nil),                     // 58: quorumglass.v1.JobSpec
+	(*Operator)(nil),                    // 59: quorumglass.v1.Operator
+	(Stage)(0),                          // 60: quorumglass.v1.Stage
+	(*Job)(nil),                         // 61: quorumglass.v1.Job
+	(*Keeper)(nil),                      // 62: quorumglass.v1.Keeper
+	(*Batch)(nil),                       // 63: quorumglass.v1.Batch
+	(*VoterRoll)(nil),                   // 64: quorumglass.v1.VoterRoll
+	(*Receipt)(nil),                     // 65: quorumglass.v1.Receipt
 }
 var file_quorumglass_v1_ledger_proto_depIdxs = []int32{
-	50, // 0: quorumglass.v1.SubmitRequest.write:type_name -> quorumglass.v1.SignedWrite
-	51, // 1: quorumglass.v1.SubmitResponse.outcome:type_name -> quorumglass.v1.Outcome
-	52, // 2: quorumglass.v1.GetReleaseResponse.proof:type_name -> quorumglass.v1.LogProof
-	52, // 3: quorumglass.v1.GetFatesResponse.proof:type_name -> quorumglass.v1.LogProof
-	53, // 4: quorumglass.v1.GetFatesResponse.rows:type_name -> quorumglass.v1.RowProof
-	54, // 5: quorumglass.v1.GetFatesResponse.turns:type_name -> quorumglass.v1.TurnProof
-	55, // 6: quorumglass.v1.GetStatusResponse.head:type_name -> quorumglass.v1.LogHead
+	51, // 0: quorumglass.v1.SubmitRequest.write:type_name -> quorumglass.v1.SignedWrite
+	52, // 1: quorumglass.v1.SubmitResponse.outcome:type_name -> quorumglass.v1.Outcome
+	53, // 2: quorumglass.v1.GetReleaseResponse.proof:type_name -> quorumglass.v1.LogProof
+	53, // 3: quorumglass.v1.GetFatesResponse.proof:type_name -> quorumglass.v1.LogProof
+	54, // 4: quorumglass.v1.GetFatesResponse.rows:type_name -> quorumglass.v1.RowProof
+	55, // 5: quorumglass.v1.GetFatesResponse.turns:type_name -> quorumglass.v1.TurnProof
+	56, // 6: quorumglass.v1.GetStatusResponse.head:type_name -> quorumglass.v1.LogHead
 	8,  // 7: quorumglass.v1.GetStatusResponse.horizon:type_name -> quorumglass.v1.Horizon
-	52, // 8: quorumglass.v1.GetSettingsResponse.proof:type_name -> quorumglass.v1.LogProof
-	56, // 9: quorumglass.v1.GetSettingsResponse.signatures:type_name -> quorumglass.v1.Refusal.Signature
+	53, // 8: quorumglass.v1.GetSettingsResponse.proof:type_name -> quorumglass.v1.LogProof
+	57, // 9: quorumglass.v1.GetSettingsResponse.signatures:type_name -> quorumglass.v1.Refusal.Signature
 	48, // 10: quorumglass.v1.GetSettingsResponse.dropped:type_name -> quorumglass.v1.GetSettingsResponse.Dropped
-	57, // 11: quorumglass.v1.GetQuoteRequest.spec:type_name -> quorumglass.v1.JobSpec
-	58, // 12: quorumglass.v1.GetOperatorResponse.operator:type_name -> quorumglass.v1.Operator
-	52, // 13: quorumglass.v1.GetOperatorResponse.proof:type_name -> quorumglass.v1.LogProof
-	58, // 14: quorumglass.v1.ListOperatorsResponse.operators:type_name -> quorumglass.v1.Operator
-	59, // 15: quorumglass.v1.GetJobRequest.at_least:type_name -> quorumglass.v1.Stage
-	60, // 16: quorumglass.v1.GetJobResponse.job:type_name -> quorumglass.v1.Job
-	52, // 17: quorumglass.v1.GetJobResponse.proof:type_name -> quorumglass.v1.LogProof
-	52, // 18: quorumglass.v1.GetJobResponse.notes:type_name -> quorumglass.v1.LogProof
-	61, // 19: quorumglass.v1.GetJobResponse.keepers:type_name -> quorumglass.v1.Keeper
-	52, // 20: quorumglass.v1.GetJobResponse.settings:type_name -> quorumglass.v1.LogProof
+	58, // 11: quorumglass.v1.GetQuoteRequest.spec:type_name -> quorumglass.v1.JobSpec
+	59, // 12: quorumglass.v1.GetOperatorResponse.operator:type_name -> quorumglass.v1.Operator
+	53, // 13: quorumglass.v1.GetOperatorResponse.proof:type_name -> quorumglass.v1.LogProof
+	59, // 14: quorumglass.v1.ListOperatorsResponse.operators:type_name -> quorumglass.v1.Operator
+	60, // 15: quorumglass.v1.GetJobRequest.at_least:type_name -> quorumglass.v1.Stage
+	61, // 16: quorumglass.v1.GetJobResponse.job:type_name -> quorumglass.v1.Job
+	53, // 17: quorumglass.v1.GetJobResponse.proof:type_name -> quorumglass.v1.LogProof
+	53, // 18: quorumglass.v1.GetJobResponse.notes:type_name -> quorumglass.v1.LogProof
+	62, // 19: quorumglass.v1.GetJobResponse.keepers:type_name -> quorumglass.v1.Keeper
+	53, // 20: quorumglass.v1.GetJobResponse.settings:type_name -> quorumglass.v1.LogProof
 	21, // 21: quorumglass.v1.GetJobResponse.news:type_name -> quorumglass.v1.LogNews
-	52, // 22: quorumglass.v1.LogNews.proofs:type_name -> quorumglass.v1.LogProof
-	60, // 23: quorumglass.v1.ListJobsResponse.jobs:type_name -> quorumglass.v1.Job
-	25, // 24: quorumglass.v1.WatchJobsRequest.after_part:type_name -> quorumglass.v1.WatchPart
-	49, // 25: quorumglass.v1.WatchJobsResponse.updates:type_name -> quorumglass.v1.WatchJobsResponse.Update
-	55, // 26: quorumglass.v1.WatchJobsResponse.head:type_name -> quorumglass.v1.LogHead
-	25, // 27: quorumglass.v1.WatchJobsResponse.part:type_name -> quorumglass.v1.WatchPart
-	21, // 28: quorumglass.v1.WatchJobsResponse.news:type_name -> quorumglass.v1.LogNews
-	59, // 29: quorumglass.v1.AwaitNeedRequest.stage:type_name -> quorumglass.v1.Stage
-	62, // 30: quorumglass.v1.ListBatchesResponse.batches:type_name -> quorumglass.v1.Batch
-	52, // 31: quorumglass.v1.ListBatchesResponse.proof:type_name -> quorumglass.v1.LogProof
-	53, // 32: quorumglass.v1.ListRowsResponse.rows:type_name -> quorumglass.v1.RowProof
-	52, // 33: quorumglass.v1.ListRowsResponse.proof:type_name -> quorumglass.v1.LogProof
-	63, // 34: quorumglass.v1.GetRollResponse.roll:type_name -> quorumglass.v1.VoterRoll
-	52, // 35: quorumglass.v1.GetRollResponse.proof:type_name -> quorumglass.v1.LogProof
-	64, // 36: quorumglass.v1.GetReceiptResponse.receipt:type_name -> quorumglass.v1.Receipt
-	41, // 37: quorumglass.v1.GetSlicesResponse.dealt:type_name -> quorumglass.v1.DealtSlice
-	52, // 38: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
-	52, // 39: quorumglass.v1.GetErasResponse.records:type_name -> quorumglass.v1.LogProof
-	60, // 40: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
-	52, // 41: quorumglass.v1.WatchJobsResponse.Update.proof:type_name -> quorumglass.v1.LogProof
-	0,  // 42: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
-	6,  // 43: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
-	9,  // 44: quorumglass.v1.LedgerService.GetSettings:input_type -> quorumglass.v1.GetSettingsRequest
-	46, // 45: quorumglass.v1.LedgerService.GetEras:input_type -> quorumglass.v1.GetErasRequest
-	11, // 46: quorumglass.v1.LedgerService.GetQuote:input_type -> quorumglass.v1.GetQuoteRequest
-	13, // 47: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
-	15, // 48: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
-	17, // 49: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
-	19, // 50: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
-	22, // 51: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
-	24, // 52: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
-	27, // 53: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
-	29, // 54: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
-	31, // 55: quorumglass.v1.LedgerService.ListRows:input_type -> quorumglass.v1.ListRowsRequest
-	33, // 56: quorumglass.v1.LedgerService.GetRoll:input_type -> quorumglass.v1.GetRollRequest
-	2,  // 57: quorumglass.v1.LedgerService.GetRelease:input_type -> quorumglass.v1.GetReleaseRequest
-	35, // 58: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
-	4,  // 59: quorumglass.v1.LedgerService.GetFates:input_type -> quorumglass.v1.GetFatesRequest
-	37, // 60: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
-	39, // 61: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
-	42, // 62: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
-	44, // 63: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
-	1,  // 64: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
-	7,  // 65: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
-	10, // 66: quorumglass.v1.LedgerService.GetSettings:output_type -> quorumglass.v1.GetSettingsResponse
-	47, // 67: quorumglass.v1.LedgerService.GetEras:output_type -> quorumglass.v1.GetErasResponse
-	12, // 68: quorumglass.v1.LedgerService.GetQuote:output_type -> quorumglass.v1.GetQuoteResponse
-	14, // 69: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
-	16, // 70: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
-	18, // 71: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
-	20, // 72: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
-	23, // 73: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
-	26, // 74: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
-	28, // 75: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
-	30, // 76: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
-	32, // 77: quorumglass.v1.LedgerService.ListRows:output_type -> quorumglass.v1.ListRowsResponse
-	34, // 78: quorumglass.v1.LedgerService.GetRoll:output_type -> quorumglass.v1.GetRollResponse
-	3,  // 79: quorumglass.v1.LedgerService.GetRelease:output_type -> quorumglass.v1.GetReleaseResponse
-	36, // 80: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
-	5,  // 81: quorumglass.v1.LedgerService.GetFates:output_type -> quorumglass.v1.GetFatesResponse
-	38, // 82: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
-	40, // 83: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
-	43, // 84: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
-	45, // 85: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
-	64, // [64:86] is the sub-list for method output_type
-	42, // [42:64] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	53, // 22: quorumglass.v1.LogNews.proofs:type_name -> quorumglass.v1.LogProof
+	61, // 23: quorumglass.v1.ListJobsResponse.jobs:type_name -> quorumglass.v1.Job
+	49, // 24: quorumglass.v1.ListJobsResponse.words:type_name -> quorumglass.v1.ListJobsResponse.Word
+	25, // 25: quorumglass.v1.WatchJobsRequest.after_part:type_name -> quorumglass.v1.WatchPart
+	50, // 26: quorumglass.v1.WatchJobsResponse.updates:type_name -> quorumglass.v1.WatchJobsResponse.Update
+	56, // 27: quorumglass.v1.WatchJobsResponse.head:type_name -> quorumglass.v1.LogHead
+	25, // 28: quorumglass.v1.WatchJobsResponse.part:type_name -> quorumglass.v1.WatchPart
+	21, // 29: quorumglass.v1.WatchJobsResponse.news:type_name -> quorumglass.v1.LogNews
+	60, // 30: quorumglass.v1.AwaitNeedRequest.stage:type_name -> quorumglass.v1.Stage
+	63, // 31: quorumglass.v1.ListBatchesResponse.batches:type_name -> quorumglass.v1.Batch
+	53, // 32: quorumglass.v1.ListBatchesResponse.proof:type_name -> quorumglass.v1.LogProof
+	54, // 33: quorumglass.v1.ListRowsResponse.rows:type_name -> quorumglass.v1.RowProof
+	53, // 34: quorumglass.v1.ListRowsResponse.proof:type_name -> quorumglass.v1.LogProof
+	64, // 35: quorumglass.v1.GetRollResponse.roll:type_name -> quorumglass.v1.VoterRoll
+	53, // 36: quorumglass.v1.GetRollResponse.proof:type_name -> quorumglass.v1.LogProof
+	65, // 37: quorumglass.v1.GetReceiptResponse.receipt:type_name -> quorumglass.v1.Receipt
+	41, // 38: quorumglass.v1.GetSlicesResponse.dealt:type_name -> quorumglass.v1.DealtSlice
+	53, // 39: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
+	53, // 40: quorumglass.v1.GetErasResponse.records:type_name -> quorumglass.v1.LogProof
+	61, // 41: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
+	53, // 42: quorumglass.v1.WatchJobsResponse.Update.proof:type_name -> quorumglass.v1.LogProof
+	0,  // 43: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
+	6,  // 44: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
+	9,  // 45: quorumglass.v1.LedgerService.GetSettings:input_type -> quorumglass.v1.GetSettingsRequest
+	46, // 46: quorumglass.v1.LedgerService.GetEras:input_type -> quorumglass.v1.GetErasRequest
+	11, // 47: quorumglass.v1.LedgerService.GetQuote:input_type -> quorumglass.v1.GetQuoteRequest
+	13, // 48: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
+	15, // 49: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
+	17, // 50: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
+	19, // 51: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
+	22, // 52: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
+	24, // 53: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
+	27, // 54: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
+	29, // 55: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
+	31, // 56: quorumglass.v1.LedgerService.ListRows:input_type -> quorumglass.v1.ListRowsRequest
+	33, // 57: quorumglass.v1.LedgerService.GetRoll:input_type -> quorumglass.v1.GetRollRequest
+	2,  // 58: quorumglass.v1.LedgerService.GetRelease:input_type -> quorumglass.v1.GetReleaseRequest
+	35, // 59: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
+	4,  // 60: quorumglass.v1.LedgerService.GetFates:input_type -> quorumglass.v1.GetFatesRequest
+	37, // 61: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
+	39, // 62: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
+	42, // 63: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
+	44, // 64: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
+	1,  // 65: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
+	7,  // 66: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
+	10, // 67: quorumglass.v1.LedgerService.GetSettings:output_type -> quorumglass.v1.GetSettingsResponse
+	47, // 68: quorumglass.v1.LedgerService.GetEras:output_type -> quorumglass.v1.GetErasResponse
+	12, // 69: quorumglass.v1.LedgerService.GetQuote:output_type -> quorumglass.v1.GetQuoteResponse
+	14, // 70: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
+	16, // 71: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
+	18, // 72: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
+	20, // 73: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
+	23, // 74: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
+	26, // 75: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
+	28, // 76: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
+	30, // 77: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
+	32, // 78: quorumglass.v1.LedgerService.ListRows:output_type -> quorumglass.v1.ListRowsResponse
+	34, // 79: quorumglass.v1.LedgerService.GetRoll:output_type -> quorumglass.v1.GetRollResponse
+	3,  // 80: quorumglass.v1.LedgerService.GetRelease:output_type -> quorumglass.v1.GetReleaseResponse
+	36, // 81: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
+	5,  // 82: quorumglass.v1.LedgerService.GetFates:output_type -> quorumglass.v1.GetFatesResponse
+	38, // 83: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
+	40, // 84: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
+	43, // 85: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
+	45, // 86: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
+	65, // [65:87] is the sub-list for method output_type
+	43, // [43:65] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_ledger_proto_init() }
@@ -3810,13 +3909,14 @@ func file_quorumglass_v1_ledger_proto_init() {
 	file_quorumglass_v1_rolls_proto_init()
 	file_quorumglass_v1_rows_proto_init()
 	file_quorumglass_v1_writes_proto_init()
+	file_quorumglass_v1_ledger_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_ledger_proto_rawDesc), len(file_quorumglass_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

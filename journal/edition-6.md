@@ -10,3 +10,4 @@ A poll's record proves its edition, as before. So a client can demand of a poll 
 ## Its rules
 
 - [Nobody votes in two constituencies](bugs/one-gateway-let-a-voter-move.md#a-program-that-has-shown-no-list), in any contest that is open in edition 6. The refusal is `Revoked`, so 4.0 reads its proof.
+- No rule, but a promise: [replicas sign a roll's list of polls](bugs/liar-hides-a-voters-poll.md), and a voter's program demands that for a poll of edition 6.

@@ -9,7 +9,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A removed member's link could still change its vote](ended-link-changes-its-vote.md)
 - [A member was turned away for their weight, and nothing warned](turned-away-with-no-warning.md)
 - [A vote for a motion that ended unseen was counted in another](guess-missed-an-ended-motion.md)
-- [A voter's only gateway can hide their poll](liar-hides-a-voters-poll.md)
 - [A voter with a ticket who falls silent early leaves no warning](silent-ticket-holder.md)
 - [A change from another device was lost unwarned](change-from-another-device.md)
 - [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
@@ -63,6 +62,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 ## Mended since, now a stated limit, or only in earlier versions
 
+- [A voter's only gateway can hide their poll](liar-hides-a-voters-poll.md)
 - [A restarted gateway asked the ledger about every voter](restart-slows-open-polls.md)
 - [A thin picture used up the console's memory](thin-picture-kills-the-console.md)
 - [A draft with a conditional question and an error made the console panic](conditional-draft-panics.md)

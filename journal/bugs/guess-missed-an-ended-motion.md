@@ -16,7 +16,7 @@ A vote that is run again, after a first try that reached nobody, had the same ho
 
 **Cost.** One read of the ledger for each vote that was guessed.
 
-**Left.** A list has no proof that it is whole, so a voter who reaches only a liar can be misled. Nodes of 3.1 cannot give one, and beside them the first fix applies, with no limit on its time. It still misses another account's motion: `TestBugNodesOfVersion31HideAnotherAccountsMotion`. To refuse every guess there would lose each voter who comes in an outage during the upgrade.
+**Left.** A list has no proof that it is whole, so before [edition 6](liar-hides-a-voters-poll.md) a voter who reaches only a liar can be misled. Nodes of 3.1 cannot give one, and beside them the first fix applies, with no limit on its time. It still misses another account's motion: `TestBugNodesOfVersion31HideAnotherAccountsMotion`. To refuse every guess there would lose each voter who comes in an outage during the upgrade.
 The JavaScript module and the page guess nothing: a program names its poll, and the page shows the question.
 
 **Tests.** `TestAVoteForAMotionThatEndedUnseenGoesToNoOther`, `TestARestartHidesNoMotionOfAnotherAccount`, `TestAGuessIsNotUploadedOnAListThatIsCutShort`, `TestAVoteRunAgainAfterItsMotionHasEndedGoesToNoOther`

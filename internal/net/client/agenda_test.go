@@ -243,21 +243,3 @@ func TestBugAGatewayThatIsCutOffStallsANewMotion(t *testing.T) {
 		}
 	})
 }
-
-func TestBugALiarThatIsAVotersOnlyGatewayCanHideTheirPoll(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	bubble.Run(t, bubble.Config{Gateways: 2}, func(t *testing.T, n *bubble.Network) {
-		polls, voter := motions(n, n.Spec(time.Hour), n.Spec(time.Hour)), through(t, n, 0)
-		time.Sleep(time.Second)
-		voter.HTTP().Transport = forger{voter.HTTP().Transport, n.Genesis.Gateways[0].URL, func(method string, request, answer []byte) []byte {
-			answer = editing("ListJobs", func(r *api.ListJobsResponse) { r.Jobs = r.Jobs[:1] })(method, request, answer)
-			return editing("GetAgenda", func(r *api.GetAgendaResponse) { r.Items = r.Items[:1] })(method, request, answer)
-		}}
-		err := voteByLink(n, voter, polls[0], 0)
-		if cast := must(n.Client.Job(n.Context(), polls[1].ID)).Turnout.GetBallots(); cast != 0 {
-			t.Errorf("a vote for poll %d is counted in poll %d, and the voter is told %v", polls[0].ID, polls[1].ID, err)
-		}
-	})
-}

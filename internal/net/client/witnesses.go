@@ -137,3 +137,6 @@ func (c *Client) relist(ctx context.Context) (looked bool) {
 
 // AreWitnesses reports whether the word of some gateways is enough for an answer that has no proof.
 func (c *Client) AreWitnesses(some []*Gateway) bool { return c.witnesses.suffice(some, c.gateways) }
+
+// AreTwo is [Client.AreWitnesses] for what is not taken on one gateway's word, even if there is no other.
+func (c *Client) AreTwo(some []*Gateway) bool { return c.witnesses.areTwo(some, c.gateways) }

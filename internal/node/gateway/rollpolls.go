@@ -44,3 +44,13 @@ func (g *gateway) passPollsOfRoll(ctx context.Context, request *api.ListJobsRequ
 	}
 	return list, err
 }
+
+// passSignedPollsOfRoll is for a voter who has no second gateway.
+func (g *gateway) passSignedPollsOfRoll(ctx context.Context, request *api.ListJobsRequest) (*api.ListJobsResponse, error) {
+	question := &api.ListJobsRequest{Roll: request.Roll, UnsealedSinceMs: request.UnsealedSinceMs, Challenge: request.Challenge, Cell: request.Cell, Brief: true, Limit: 1}
+	return inTurn(ctx, func() (*api.ListJobsResponse, error) {
+		return untilAgreed(ctx, g, func(ctx context.Context) (*api.ListJobsResponse, error) {
+			return g.relayed.SignedPollsOfRoll(ctx, question)
+		})
+	})
+}

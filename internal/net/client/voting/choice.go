@@ -135,7 +135,7 @@ func (c *Client) openListed(ctx context.Context, list agenda, pass client.Pass, 
 			return nil, err
 		}
 	}
-	if poll.standsAlone, poll.cell = standsAlone, &pass.Group; !standsAlone || c.isDoubtful(list) {
+	if poll.standsAlone, poll.cell = standsAlone, &pass.Group; !standsAlone || c.isDoubtful(list) || c.lacksWitness(poll.Job, &list) {
 		poll.guess = guessFrom(list)
 	}
 	return poll, nil

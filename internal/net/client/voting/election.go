@@ -99,7 +99,7 @@ func (c *Client) SheetFor(ctx context.Context, pass client.Pass, choice *ChoiceE
 		return nil, choice
 	}
 	sheet, err := c.completeSheet(ctx, e, pass, list, first.Id)
-	if err == nil && c.isDoubtful(list) {
+	if err == nil && (c.isDoubtful(list) || c.lacksWitness(first, &list)) {
 		sheet.guess = guessFrom(list)
 	}
 	return sheet, err

@@ -3,6 +3,7 @@ package voting
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ import (
 type guess struct {
 	// It was made between these times. A liar could misdate its list, and the voter's clock may be wrong.
 	fromMs, toMs int64
+	// at is when, by the clock that never jumps.
+	at time.Time
 	// fresh is the list, if all that it lacks is a witness.
 	fresh *agenda
 	// doubted polls must be proved to have ended, whether they are listed or not.
@@ -29,9 +32,10 @@ type guess struct {
 func (c *Client) isDoubtful(list agenda) bool { return list.oldMs != 0 || !c.AreWitnesses(list.from) }
 
 func guessFrom(list agenda) *guess {
-	own := time.Now().UnixMilli()
+	now := time.Now()
+	own := now.UnixMilli()
 	theirs := cmp.Or(list.oldMs, own)
-	g := &guess{fromMs: min(own, theirs), toMs: max(own, theirs), doubted: list.doubted}
+	g := &guess{fromMs: min(own, theirs), toMs: max(own, theirs), at: now, doubted: list.doubted}
 	if list.oldMs == 0 {
 		g.fresh = &list
 	}
@@ -69,6 +73,11 @@ func (p *Poll) isOnBallot(id uint64) bool { return id == p.Job.Id || slices.Cont
 // rivalsOf returns the other polls that the voter may have meant.
 func (c *Client) rivalsOf(ctx context.Context, poll *Poll) ([]*api.Job, error) {
 	query, list := agendaQuery{roll: poll.Job.RollID(), guessed: poll, cell: poll.cell}, poll.guess.fresh
+	if c.lacksWitness(poll.Job, list) {
+		if rivals, err := c.signedRivalsOf(ctx, poll); !errors.Is(err, errNoWords) {
+			return rivals, err
+		}
+	}
 	if list == nil {
 		first, err := c.firstAgendaOf(ctx, query)
 		if err != nil {
@@ -80,9 +89,18 @@ func (c *Client) rivalsOf(ctx context.Context, poll *Poll) ([]*api.Job, error) {
 	grace := time.Duration(records.GraceMs(poll.Job.Spec())) * time.Millisecond
 	asking, cancel := context.WithTimeout(ctx, min(grace/2, client.GraveWait))
 	defer cancel()
-	return slices.DeleteFunc(c.withWitness(asking, query, *list).records(), func(job *api.Job) bool {
+	witnessed := c.withWitness(asking, query, *list)
+	rivals := slices.DeleteFunc(witnessed.records(), func(job *api.Job) bool {
 		return poll.isOnBallot(job.Id) || !poll.guess.mayMean(job)
-	}), ctx.Err()
+	})
+	if ctx.Err() == nil && c.lacksWitness(poll.Job, &witnessed) {
+		return rivals, api.Refuse(api.Reason_REASON_UNAVAILABLE, "the only gateway that answers does not prove which polls of roll %d are open, so name the poll", query.roll)
+	}
+	return rivals, ctx.Err()
+}
+
+func errCutShort(sinceMs int64) error {
+	return api.Refuse(api.Reason_REASON_UNAVAILABLE, "it cannot tell which polls were open at %s, so name the poll", time.UnixMilli(sinceMs).Format(time.RFC3339))
 }
 
 // rivalsClaimedBy asks the replicas, through one gateway, for the roll's other polls that have been unsealed since a guess.
@@ -105,7 +123,7 @@ func rivalsClaimedBy(ctx context.Context, g *client.Gateway, guessed *Poll) (cla
 	case err != nil:
 		return claim{}, err
 	case list.CompleteSinceMs > sinceMs:
-		return claim{}, api.Refuse(api.Reason_REASON_UNAVAILABLE, "it cannot tell which polls were open at %s, so name the poll", time.UnixMilli(sinceMs).Format(time.RFC3339))
+		return claim{}, errCutShort(sinceMs)
 	case len(list.Jobs) > mostListed:
 		return claim{}, errListTooLong
 	case list.CompleteSinceMs == 0:

@@ -87,7 +87,7 @@ func (c *Client) proveItem(ctx context.Context, query agendaQuery, g *client.Gat
 	}
 	// Asked for a poll's key too, a gateway answers from its own copy. It keeps one of a closed contest, but of no closed rival.
 	request := &api.GetJobRequest{Id: item.GetId(), WithKey: true, AtLeast: min(item.GetStage(), api.Stage_STAGE_VOTING)}
-	if query.guessed != nil && hasClosed(item) {
+	if query.guessed != nil && (hasClosed(item) || item.GetStage() == api.Stage_STAGE_UNSPECIFIED) { // a signed list has no stages
 		request.WithKey, request.AtLeast = false, item.GetStage()
 	}
 	jobFrom := c.JobFrom

@@ -8,6 +8,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/cost"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/state"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/wire"
 )
 
@@ -55,7 +56,12 @@ func (s *Service) ListJobs(ctx context.Context, request *api.ListJobsRequest) (*
 	if request.Roll != 0 {
 		return page(ctx, s, func() (*api.ListJobsResponse, error) {
 			return cost.OfScan(ctx, state.MostEndings, func(effort *state.Effort) (*api.ListJobsResponse, error) {
-				list, err := s.state.PollsOfRoll(ctx, request.Roll, request.UnsealedSinceMs, effort)
+				list, err := s.state.PollsOfRoll(ctx, request.Roll, request.Cell, request.UnsealedSinceMs, effort)
+				if err == nil && len(request.Challenge) == records.ChallengeSize {
+					list.Jobs = outlines(list.Jobs)
+					list.Words = append(list.Words, s.replica.SignPolls(request, list))
+					return list, nil
+				}
 				return readableWhole(list), err
 			})
 		})
@@ -89,11 +95,16 @@ func readable(list *api.ListJobsResponse) *api.ListJobsResponse {
 // readableWhole is for a list that has only one page. If that is too dense, it leaves just what a voter needs of each poll.
 func readableWhole(list *api.ListJobsResponse) *api.ListJobsResponse {
 	if len(readable(&api.ListJobsResponse{Jobs: list.Jobs}).Jobs) < len(list.Jobs) {
-		for i, job := range list.Jobs {
-			list.Jobs[i] = &api.Job{Id: job.Id, Stage: job.Stage}
-		}
+		list.Jobs = outlines(list.Jobs)
 	}
 	return list
+}
+
+func outlines(jobs []*api.Job) []*api.Job {
+	for i, job := range jobs {
+		jobs[i] = &api.Job{Id: job.Id, Stage: job.Stage}
+	}
+	return jobs
 }
 
 func (s *Service) ListBatches(ctx context.Context, request *api.ListBatchesRequest) (*api.ListBatchesResponse, error) {

@@ -28,6 +28,8 @@ type Replica interface {
 	Now() time.Time
 	// SignInForce gives its word that the settings of a number are the latest.
 	SignInForce(number uint64, challenge []byte) *api.Refusal_Signature
+	// SignPolls gives its word that a list of a roll's polls is whole.
+	SignPolls(*api.ListJobsRequest, *api.ListJobsResponse) *api.ListJobsResponse_Word
 }
 
 // A Service is safe for concurrent use. Its methods that are named like procedures are those procedures.

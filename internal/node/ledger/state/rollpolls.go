@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 const (
@@ -22,12 +23,16 @@ const (
 )
 
 // PollsOfRoll lists in brief, newest first, a standing roll's polls that have been unsealed at any time since sinceMs.
+// With a cell, it leaves out those that do not admit it.
 //
 // Those have yet to end, or have ended since. So it walks back through the ends of all polls, which are kept in
 // the order of time, and needs no index of its own. If it has to stop early, the answer says how far it came.
-func (s *State) PollsOfRoll(ctx context.Context, roll uint64, sinceMs int64, effort *Effort) (*api.ListJobsResponse, error) {
+func (s *State) PollsOfRoll(ctx context.Context, roll uint64, cell *uint32, sinceMs int64, effort *Effort) (*api.ListJobsResponse, error) {
 	found := map[uint64]*api.Job{}
 	consider := func(record *api.Job) {
+		if cell != nil && !records.InElectorate(record.Spec(), *cell) {
+			return
+		}
 		if sealedMs := cmp.Or(record.GetSealed().GetTimeMs(), record.GetFinal().GetTimeMs()); sealedMs == 0 || sealedMs >= sinceMs {
 			found[record.Id] = brief(record)
 		}

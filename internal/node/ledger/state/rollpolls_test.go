@@ -29,7 +29,7 @@ func TestARollsPollsAreListedByWhenTheyWereUnsealed(t *testing.T) {
 
 	check := func(name string, sinceMs int64, most int, completeMs int64, want ...uint64) {
 		t.Helper()
-		list := must(s.machine.PollsOfRoll(t.Context(), roll, sinceMs, &Effort{Most: most}))
+		list := must(s.machine.PollsOfRoll(t.Context(), roll, nil, sinceMs, &Effort{Most: most}))
 		var got []uint64
 		for _, job := range list.Jobs {
 			got = append(got, job.Id)

@@ -1,0 +1,89 @@
+package voting
+
+// No gateway can prove that its list of a roll's polls is whole. For a poll of edition 6 the replicas can, so
+// its guess stands on their word and never on one gateway's (journal/bugs/liar-hides-a-voters-poll.md).
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/protocol/era"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+var (
+	// errNoWords is what a gateway of version 4.0 amounts to. A liar can pass for one.
+	errNoWords = api.Refuse(api.Reason_REASON_NOT_FOUND, "it does not show the replicas' word on the roll's polls")
+	// errFalseWords has the client look for a later era, whose replicas may have signed.
+	errFalseWords = fmt.Errorf("%w: %w", api.Refuse(api.Reason_REASON_UNAVAILABLE, "the replicas have not signed its list of polls"), era.ErrUnknown)
+)
+
+// lacksWitness reports whether the choice of a poll from a list, which may be nil, still needs the replicas' word.
+func (c *Client) lacksWitness(job *api.Job, list *agenda) bool {
+	return job.Edition >= genesis.SixthEdition && (list == nil || !c.AreTwo(list.from))
+}
+
+// signedRivalsOf is [Client.rivalsOf] by the replicas' word, which any one gateway can bring.
+func (c *Client) signedRivalsOf(ctx context.Context, poll *Poll) ([]*api.Job, error) {
+	return client.Ask(ctx, c.Client, client.Question[[]*api.Job]{
+		First: rand.Uint64(), AskAll: true, Urgent: true,
+		Put: func(ctx context.Context, g *client.Gateway) ([]*api.Job, error) {
+			return c.signedRivalsFrom(ctx, g, poll)
+		},
+	})
+}
+
+func (c *Client) signedRivalsFrom(ctx context.Context, g *client.Gateway, poll *Poll) ([]*api.Job, error) {
+	when := *poll.guess
+	listed, signedMs, err := c.signedPollsFrom(ctx, g, poll, when.fromMs)
+	if err != nil {
+		return nil, err
+	}
+	// A slow clock would make rivals of polls that had ended. The guess was made no earlier than this.
+	if soonestMs := signedMs - time.Since(when.at).Milliseconds(); when.fresh != nil && soonestMs > when.fromMs {
+		when.fromMs, when.toMs = soonestMs, soonestMs
+		if listed.IsCutShort() || len(otherThan(poll, listed)) > 0 {
+			if listed, _, err = c.signedPollsFrom(ctx, g, poll, soonestMs); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if listed.IsCutShort() {
+		return nil, errCutShort(when.fromMs)
+	}
+	others, err := c.proveClaim(ctx, agendaQuery{roll: poll.Job.RollID(), guessed: poll, cell: poll.cell}, claim{from: g, items: otherThan(poll, listed)})
+	return slices.DeleteFunc(others.records(), func(job *api.Job) bool { return !when.mayMean(job) }), err
+}
+
+func otherThan(poll *Poll, listed records.RollPolls) (items []*agendaItem) {
+	for _, job := range listed.Answer.Jobs {
+		if !poll.isOnBallot(job.GetId()) {
+			items = append(items, &agendaItem{Id: job.GetId()})
+		}
+	}
+	return items
+}
+
+// signedPollsFrom returns the polls that admit a voter and have been unsealed since a time, and the earliest time at which a replica signed that.
+func (c *Client) signedPollsFrom(ctx context.Context, g *client.Gateway, poll *Poll, sinceMs int64) (listed records.RollPolls, signedMs int64, err error) {
+	listed.Question = &api.ListJobsRequest{Roll: poll.Job.RollID(), UnsealedSinceMs: max(sinceMs, 1), Cell: poll.cell, Challenge: client.NewChallenge(), Limit: 1, Brief: true}
+	switch listed.Answer, err = g.Ledger.ListJobs(ctx, listed.Question); {
+	case err != nil:
+		return listed, 0, err
+	case len(listed.Answer.Words) == 0:
+		return listed, 0, errNoWords
+	}
+	present := c.Evidence().Era()
+	listed.Era = present.ID
+	signedMs, holds := listed.Holds(present.Network.Roster())
+	if !holds {
+		return listed, 0, errFalseWords
+	}
+	return listed, signedMs, nil
+}

@@ -1,0 +1,43 @@
+package voting_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func TestASlowClockMakesNoRivalOfAMotionThatHadEnded(t *testing.T) {
+	bubble.Run(t, bubble.Config{Gateways: 1}, func(t *testing.T, n *bubble.Network) {
+		ctx, chair, voter := n.Context(), organising.New(n.Client), voting.New(n.Client)
+		roll := must(chair.GetRoll(ctx, must(chair.MakeRoll(ctx, n.Treasury, &api.MakeRoll{Registrar: keyfile.Public(n.Treasury), Size: 10}))))
+		move := func(open time.Duration) *bubble.Poll {
+			return n.Open(must(chair.RequestOnRoll(ctx, n.Treasury, n.Treasury, roll, n.Spec(open))))
+		}
+		move(30 * time.Second)
+		time.Sleep(time.Minute)
+		pass := chair.PassFor(n.Treasury, move(30*time.Second).Job, organising.Voter{Weight: 1})
+		time.Sleep(time.Second)
+
+		guessed := must(voter.OpenFor(ctx, pass))
+		guessed.SlowClock(45 * time.Second)
+		if err := voter.Confirmation(guessed)(ctx); err != nil {
+			t.Errorf("the only open motion is not confirmed: %v", err)
+		}
+		move(time.Minute)
+		if err := voter.Confirmation(guessed)(ctx); err != nil {
+			t.Errorf("a motion that opened later is taken for a rival: %v", err)
+		}
+	})
+}
