@@ -173,6 +173,12 @@ func (j *Job) ElectorateNow() *ElectorateSet {
 	return cmp.Or(cmp.Or(j.GetFinal().GetRoll(), j.GetRoll()).GetElectorate(), requested)
 }
 
+// LeastElectorate returns the least size that an open contest can be given.
+func (j *Job) LeastElectorate() uint32 {
+	size := j.ElectorateNow().Size
+	return max(size-min(j.GetRoll().GetMayFallBy(), size), 1)
+}
+
 // RollSize returns how many voters the job's roll has had, with those who have left it.
 func (j *Job) RollSize() uint32 {
 	size := cmp.Or(j.GetFinal().GetRoll().GetSize(), j.GetRoll().GetSize())

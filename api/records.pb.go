@@ -691,7 +691,10 @@ type Roll struct {
 	Vacant uint32 `protobuf:"varint,200,opt,name=vacant,proto3" json:"vacant,omitempty"`
 	// For a contest: the registrar's last word on its electorate, if that is later than the request. The seal's leaf has that write,
 	// so a job that ends with no seal drops it.
-	Electorate    *ElectorateSet `protobuf:"bytes,300,opt,name=electorate,proto3" json:"electorate,omitempty"`
+	Electorate *ElectorateSet `protobuf:"bytes,300,opt,name=electorate,proto3" json:"electorate,omitempty"`
+	// For a contest of edition 6, until its seal: by how many its size may yet fall. Each link that is ended under
+	// unless_voted_in for this job adds one, since its voter has not voted and may have been moved out.
+	MayFallBy     uint32 `protobuf:"varint,400,opt,name=may_fall_by,json=mayFallBy,proto3" json:"may_fall_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -759,6 +762,13 @@ func (x *Roll) GetElectorate() *ElectorateSet {
 		return x.Electorate
 	}
 	return nil
+}
+
+func (x *Roll) GetMayFallBy() uint32 {
+	if x != nil {
+		return x.MayFallBy
+	}
+	return 0
 }
 
 // Gateway is a node that takes a poll's ballots.
@@ -6151,7 +6161,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\aedition\x18\xac\x02 \x01(\rR\aedition\x12 \n" +
 	"\vover_weight\x18\xad\x02 \x01(\rR\n" +
 	"overWeight\x12(\n" +
-	"\x0fgateways_served\x18\xae\x02 \x01(\rR\x0egatewaysServed\"\xa9\x01\n" +
+	"\x0fgateways_served\x18\xae\x02 \x01(\rR\x0egatewaysServed\"\xca\x01\n" +
 	"\x04Roll\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x18\n" +
 	"\arevoked\x18\x02 \x01(\rR\arevoked\x12\x1a\n" +
@@ -6159,7 +6169,8 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x06vacant\x18\xc8\x01 \x01(\rR\x06vacant\x12>\n" +
 	"\n" +
 	"electorate\x18\xac\x02 \x01(\v2\x1d.quorumglass.v1.ElectorateSetR\n" +
-	"electorate\"G\n" +
+	"electorate\x12\x1f\n" +
+	"\vmay_fall_by\x18\x90\x03 \x01(\rR\tmayFallBy\"G\n" +
 	"\aGateway\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x18\n" +

@@ -116,3 +116,49 @@ func TestAContest(t *testing.T) {
 	}
 	t.Run("the second verifier agrees", func(t *testing.T) { d.compare(t, g) })
 }
+
+func TestAContestFromWhichAMemberWasMoved(t *testing.T) {
+	t.Parallel()
+	var p *rowPoll
+	withSiteOfEdition(t, genesis.SixthEdition, func(t *testing.T, s *rowSite) {
+		ctx, organiser := s.Context(), organising.New(s.Client)
+		regions := []*api.Breakdown{{Name: "region", Groups: []string{"North", "South"}}}
+		roll := must(organiser.GetRoll(ctx, must(organiser.MakeRoll(ctx, s.Treasury, &api.MakeRoll{Registrar: keyfile.Public(s.registrar), Size: 40, Breakdowns: regions}))))
+		spec := s.Spec(30 * time.Second)
+		spec.Electorate = &api.Electorate{Size: 4, Limits: must(organising.Limits(regions, map[string][]string{"region": {"North"}}))}
+		spec.MaxVoters, spec.MaxWeight = 5, 5
+		p = &rowPoll{Poll: s.Open(must(organiser.RequestOnRoll(ctx, s.Treasury, s.registrar, roll, spec))), site: s}
+		p.cast(p.first(organising.Voter{}, 0))
+		s.changeRoll(&api.ChangeRoll{Roll: roll.Id}, 19)
+		s.changeRoll(&api.ChangeRoll{Roll: roll.Id, Follows: 1, UnlessVotedIn: []uint64{p.ID}}, 20)
+		must(0, organiser.SetElectorate(ctx, s.Treasury, s.registrar, p.ID, 2, 3))
+		if voters := resultview.Summarize(p.Result().Job).Voters; voters != 3 {
+			t.Errorf("it has %d voters", voters)
+		}
+		p.archive, _ = p.export(s.Client)
+		if report := must(audit.Log(s.Context(), s.Client, nil)); len(report.Findings) > 0 {
+			t.Errorf("the log has %v", report.Findings)
+		}
+	})
+	if t.Failed() {
+		return
+	}
+	recount := func(revision uint64, size uint32) func(*history) {
+		return func(h *history) {
+			h.recount(&api.ElectorateSet{TimeMs: h.job.Final.Roll.Electorate.TimeMs, RollRevision: revision, Size: size})
+		}
+	}
+	g, d := p.site.Genesis, &docket{dir: t.TempDir()}
+	for told, l := range map[string]lie[*history]{
+		"nothing":                {"", "", func(*history) {}},
+		"a fall of two":          {audit.BrokenRule, "electorate cannot be 2", recount(2, 2)},
+		"a fall before the move": {audit.BrokenRule, "electorate cannot be 3", recount(1, 3)},
+	} {
+		t.Run(told, func(t *testing.T) {
+			h := p.history()
+			l.tell(h)
+			l.check(t, d, g, h.sign())
+		})
+	}
+	t.Run("the second verifier agrees", func(t *testing.T) { d.compare(t, g) })
+}

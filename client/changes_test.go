@@ -232,14 +232,29 @@ func TestBugARestartedProgramMovesNobodyOnceAVoterHasLeft(t *testing.T) {
 	})
 }
 
-func TestBugAContestStillCountsThoseWhoWereMovedOut(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	inUnion(t, make([]uint64, 4), func(t *testing.T, u *union) {
-		u.elect(seat("North"), seat("South"))
-		must(0, u.roll.Move(u.Context(), 0, "South", u.members))
-		u.wantVoters(u.north, 1)
+func TestAContestNoLongerCountsThoseWhoWereMovedOut(t *testing.T) {
+	inUnion(t, make([]uint64, 8), func(t *testing.T, u *union) {
+		promised := seat("North")
+		promised.EarliestClose = time.Time{}
+		u.elect(promised, seat("South"))
+		move := func(ctx context.Context, place uint32) error {
+			err := u.roll.Move(ctx, place, "South", u.members)
+			u.members.Voters[place].Group = "South"
+			return err
+		}
+		must(0, move(u.Context(), 0))
+		u.wantVoters(u.north, 3)
+		u.wantVoters(u.south, 5)
+
+		unsettled, _ := errors.AsType[*client.UnsettledError](u.failingAfter("Submit", func(ctx context.Context) error { return move(ctx, 1) }))
+		u.restart()
+		must(u.program.Settle(u.Context(), unsettled.Write))
+		must(0, u.roll.Replace(u.Context(), 2))
+		u.wantVoters(u.north, 2)
+
+		u.vote(u.north, 2)
+		u.vote(u.north, 3)
+		u.want("InvalidJob", u.program.CloseEarly(u.Context(), u.Treasury, u.north))
 	})
 }
 

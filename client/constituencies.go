@@ -148,7 +148,7 @@ func (r *StandingRoll) sequelOf(e edit, before, after *organising.VoterRoll, ope
 	if len(e.list) == int(after.Size) {
 		lists = append(lists, cellsOf(after, e.list))
 		if e.moved != nil {
-			next.Seat = &seat{*e.moved, lists[0][*e.moved]}
+			next.Seat, next.Sizes.MayFall = &seat{*e.moved, lists[0][*e.moved]}, true
 		}
 		if seated := r.book.seating.Load().with(next.Seat); seated.holds() && len(seated.cells) == len(e.list) {
 			lists = append(lists, seated.cells) // the caller's list may lack a move that was made beside this one
@@ -158,6 +158,9 @@ func (r *StandingRoll) sequelOf(e edit, before, after *organising.VoterRoll, ope
 	for _, job := range open.contests() {
 		last := job.ElectorateNow()
 		size, isOwed := owed.Voters[job.Id]
+		if next.Sizes.MayFall {
+			size = 1 // the least that a contest can have, since zero would confirm the last
+		}
 		for _, cells := range lists {
 			size = max(size, r.countIn(after, job.Spec(), cells))
 		}

@@ -185,14 +185,18 @@ func (b *rollBook) owe(sizes election.Sizes) {
 	b.addOwed(sizes)
 }
 
-// addOwed keeps the larger of two sizes, since none ever falls.
+// addOwed keeps the larger of two sizes, unless it is from before a move.
 func (b *rollBook) addOwed(sizes election.Sizes) {
 	if len(sizes.Voters) == 0 {
 		return
 	}
 	all := election.Sizes{Revision: max(b.owed.Revision, sizes.Revision), Voters: maps.Clone(sizes.Voters)}
+	isLaterMove := sizes.MayFall && sizes.Revision >= b.owed.Revision
+	all.MayFall = isLaterMove || b.owed.MayFall
 	for id, size := range b.owed.Voters {
-		all.Voters[id] = max(size, all.Voters[id])
+		if _, isGiven := sizes.Voters[id]; !isGiven || !isLaterMove {
+			all.Voters[id] = max(size, all.Voters[id])
+		}
 	}
 	b.owed = all
 }

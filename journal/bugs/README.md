@@ -56,13 +56,13 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A lone replica that outlives every gateway and member blames nobody](lone-replica-outlives-everybody.md)
 - [The ledger's own delay can excuse members who really were absent](dead-committee-is-excused.md)
 - [A member could vote in two constituencies through a library](one-gateway-let-a-voter-move.md)
-- [A contest's size never falls](contest-size-never-falls.md)
 - [Replacing a holder's link shows whose proxies they hold](log-shows-a-holder.md)
 - [After a restart, one leaver who has voted stops every move](restarted-program-moves-nobody.md)
 
 ## Mended since, now a stated limit, or only in earlier versions
 
 - [A voter's only gateway can hide their poll](liar-hides-a-voters-poll.md)
+- [A contest's size never falls](contest-size-never-falls.md)
 - [A restarted gateway asked the ledger about every voter](restart-slows-open-polls.md)
 - [A thin picture used up the console's memory](thin-picture-kills-the-console.md)
 - [A draft with a conditional question and an error made the console panic](conditional-draft-panics.md)

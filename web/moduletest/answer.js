@@ -63,7 +63,7 @@ const methods = {
   pause: voteInAPause,
   weigh,
   cuts: (times) => cutsProxiesOff(...times),
-  owed: ({ Wanted, Last, Present }) => owedCount(Wanted, Last, Present) ?? null,
+  owed: ({ Wanted, Last, Present, Least }) => owedCount(Wanted, Last, Present, Least) ?? null,
   motion: (sides) => requestedQuestion({ kind: "motion", ...sides }).options,
   links: ({ sites, pass, ...voter }) => Object.values(linksOf(sites, voter, pass)),
   notice: ({ ballot, pass }) => Object.values(noticeOf(fromBase64(ballot), pass)).map((stub) => toBase64(stub)),

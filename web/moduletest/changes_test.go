@@ -35,16 +35,21 @@ func TestAContestIsOwedTheSameSizeAsInGo(t *testing.T) {
 	type contest struct {
 		Wanted, Last count
 		Present      uint64
+		Least        uint32
 	}
 	var cases []contest
 	for i := range uint64(81) {
-		cases = append(cases, contest{count{1 + i%3, uint32(4 + i/3%3)}, count{i / 9 % 3, 5}, 1 + i/27})
+		for _, wanted := range []uint32{uint32(4 + i/3%3), uint32(i / 3 % 3)} {
+			for _, least := range []uint32{5, 2} {
+				cases = append(cases, contest{count{1 + i%3, wanted}, count{i / 9 % 3, 5}, 1 + i/27, least})
+			}
+		}
 	}
 	message := func(c count) *api.ElectorateSet {
 		return &api.ElectorateSet{RollRevision: c.RollRevision, Size: c.Size}
 	}
 	for i, got := range ask[count](t, "owed", cases) {
-		owed := election.Owed(message(cases[i].Wanted), message(cases[i].Last), cases[i].Present)
+		owed := election.Owed(message(cases[i].Wanted), message(cases[i].Last), cases[i].Present, cases[i].Least)
 		if want := (count{owed.GetRollRevision(), owed.GetSize()}); got.Error != "" || got.Value != want {
 			t.Errorf("%+v gives %+v in Go, and %+v in JavaScript", cases[i], want, got)
 		}

@@ -191,12 +191,12 @@ func TestChangesOfTheRollKeepEachContestRight(t *testing.T) {
 	// One who has not voted may move, even together with a leaver who has.
 	u.Write("moved.csv", strings.NewReplacer(u.row(0, "North"), "", u.row(2, "North"), u.row(2, "South")).Replace(whole))
 	u.Run(change("update", "moved.csv --many --credentials moved-links.csv"))
-	u.wantVoters(id, "[9 5 5]")
+	u.wantVoters(id, "[9 4 5]") // the leaver still counts
 	u.Refused(command.ExitRefused, "Revoked", "vote "+passes[2]+" Ada Chen")
 	u.Write("back.csv", header+u.row(0, "South"))
 	u.Refused(command.ExitUsage, hasVoted, change("add", "back.csv"))
 	u.Run(change("replace", "m2@example.org --group North --credentials home-links.csv"))
-	u.wantVoters(id, "[9 5 5]")
+	u.wantVoters(id, "[9 5 4]")
 
 	// The North can still close early, once all five have voted.
 	u.KilledOnceSent(change("replace", "m1@example.org"))

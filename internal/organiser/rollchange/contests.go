@@ -69,8 +69,9 @@ func (c memberChange) cells(spec *api.JobSpec) (move [2]uint32, isMove bool) {
 }
 
 // electorates returns each open contest's size, given the roll's crowds after the change. Those who have left the roll since
-// its launch still count, as they may have voted. Those who were moved out have not, but the ledger lets no size fall.
-func (d *draft) electorates(after organising.Crowds) (sizes map[uint64]uint32) {
+// its launch still count, as they may have voted. Those who are moved out have not, and so cease to.
+func (d *draft) electorates(revision uint64, after organising.Crowds) election.Sizes {
+	sizes := election.Sizes{Revision: revision}
 	for _, p := range d.Open {
 		if p.Spec.GetElectorate() == nil {
 			continue
@@ -81,14 +82,18 @@ func (d *draft) electorates(after organising.Crowds) (sizes map[uint64]uint32) {
 				left[id] = true
 			}
 		}
+		var movedOut uint32
 		for _, c := range d.changes {
+			if _, isMove := c.cells(p.Spec); isMove && c.before.Weight > 0 && c.before.IsAdmitted(p.Spec) && !c.after.IsAdmitted(p.Spec) {
+				movedOut, sizes.MayFall = movedOut+1, true
+			}
 			if c.after.Weight > 0 {
 				delete(left, c.after.ID)
 			} else if c.leaves() && c.before.IsAdmitted(p.Spec) {
 				left[c.after.ID] = true
 			}
 		}
-		sizes = withEntry(sizes, p.Number, max(p.Counted, roll.Admitted(after, p.Spec).Size().Voters+uint32(len(left))))
+		sizes.Voters = withEntry(sizes.Voters, p.Number, max(1, p.Counted-min(movedOut, p.Counted), roll.Admitted(after, p.Spec).Size().Voters+uint32(len(left))))
 	}
 	return sizes
 }

@@ -70,7 +70,7 @@ func (d *draft) planStanding() (a *Amendment, err error) {
 	switch {
 	case isCurrent:
 	case after.Matches(d.Ledger.Digest):
-		a.Electorates = election.Sizes{Revision: d.Ledger.Revision, Voters: d.electorates(after.crowds)} // the other copy may have been cut short
+		a.Electorates = d.electorates(d.Ledger.Revision, after.crowds) // the other copy may have been cut short
 		return d.catchUp(a), nil
 	case !d.IsWhole:
 		return nil, Error{Obstacle: StaleRoll}
@@ -80,7 +80,7 @@ func (d *draft) planStanding() (a *Amendment, err error) {
 		}
 		a, _ = d.amendment()
 	}
-	a.Electorates = election.Sizes{Revision: d.Ledger.Revision + uint64(len(a.Steps)), Voters: d.electorates(after.crowds)}
+	a.Electorates = d.electorates(d.Ledger.Revision+uint64(len(a.Steps)), after.crowds)
 	a.Admitted, err = d.check()
 	return a, cmp.Or(unmoved, err)
 }

@@ -96,3 +96,35 @@ func TestOnlyEdition6LooksAtOtherContests(t *testing.T) {
 	w.passTo(inNorth, time.Second, "a", "b")
 	w.wantSealedContests(1)
 }
+
+func TestAContestsSizeFallsOnlyByTheLinksThatWereEndedForIt(t *testing.T) {
+	w := worldOfContests(t, 5)
+	ofFour := func() *api.JobSpec {
+		spec := w.contest()
+		spec.Electorate.Size = 4
+		return spec
+	}
+	old := w.keyed(ofFour())
+	w.must(beginEdition(rules.SixthEdition))
+	id, cancelled := w.keyed(ofFour()), w.keyed(ofFour())
+	w.must(w.changeRoll("alice", raising(1, 0, 7, 1)))
+	w.expectRefusal(w.setElectorate(id, 1, 3), "InvalidJob")
+	w.must(w.changeRoll("alice", raising(1, 1, 8, 1, old, id, id, cancelled)))
+	w.expectRefusal(w.setElectorate(old, 2, 3), "InvalidJob")
+	w.expectRefusal(w.setElectorate(id, 2, 2), "InvalidJob")
+	w.must(w.setElectorate(id, 2, 3))
+	w.must(w.changeRoll("alice", raising(1, 2, 9, 1)))
+	w.expectRefusal(w.setElectorate(id, 3, 2), "InvalidJob")
+	w.must(w.changeRoll("alice", raising(1, 3, 10, 1, id)))
+	w.must(w.setElectorate(id, 4, 3))
+
+	// The ended links need not have been of its members, so a fall brings no early close nearer.
+	w.expectVerdicts(w.bundle("a", rowIn(id, 1, seniorNorth), rowIn(id, 2, seniorNorth), rowIn(id, 3, seniorEast)), "", "", "")
+	w.expectRefusal(w.move(id, 1, 5*time.Second), "InvalidJob")
+
+	w.must(w.cancel("alice", cancelled))
+	w.passTo(id, time.Second, "a", "b")
+	if job := w.decrypt(id); job.Voters() != 3 || job.Final.Roll.MayFallBy+w.disk.job(cancelled).Final.Roll.MayFallBy != 0 {
+		t.Errorf("it ends with %v, and the other with %v", job.Final.Roll, w.disk.job(cancelled).Final.Roll)
+	}
+}

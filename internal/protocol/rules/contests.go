@@ -4,6 +4,8 @@ package rules
 // them, but how many members they have is the registrar's word.
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -24,6 +26,9 @@ func (s *State) planSetElectorate(w *rulespb.Write, set *api.SetElectorate, now 
 	p.commit = func() error {
 		record := s.edit(j)
 		record.Roll, record.Signed = proto.CloneOf(record.Roll), []*api.Signed{signedPart(w)}
+		if last := record.ElectorateNow().Size; set.Size < last {
+			record.Roll.MayFallBy -= last - set.Size
+		}
 		record.Roll.Electorate = &api.ElectorateSet{TimeMs: s.step.now, RollRevision: set.RollRevision, Size: set.Size}
 		p.outcome.Leaf = s.log(&api.Event{Job: set.Job, Kind: &api.Event_ElectorateSet{ElectorateSet: record.Roll.Electorate}})
 		return nil
@@ -47,7 +52,7 @@ func (j *openJob) checkElectorate(set *api.SetElectorate, now int64) error {
 		return err
 	case set.RollRevision == last.RollRevision:
 		return api.Refuse(api.Reason_REASON_STALE, "job %d has %d voters at revision %d of its roll", record.Id, last.Size, last.RollRevision)
-	case set.Size < last.Size: // or the registrar could close it early on those who have yet to vote
+	case set.Size < record.LeastElectorate():
 		return api.Refuse(invalid, "job %d has had %d voters, and those who have left still count", record.Id, last.Size)
 	case set.Size > j.roll.record.Size:
 		return errOverRoll(set.Size, j.roll)
@@ -57,6 +62,23 @@ func (j *openJob) checkElectorate(set *api.SetElectorate, now int64) error {
 
 func errOverRoll(size uint32, r *roll) error {
 	return api.Refuse(api.Reason_REASON_INVALID_JOB, "a contest cannot have %d voters, since roll %d has %d", size, r.record.Id, r.record.Size)
+}
+
+// mayFallAfter returns a job's Roll.MayFallBy after a change of its roll.
+func mayFallAfter(record *api.Job, change *api.ChangeRoll) uint32 {
+	by := record.Roll.GetMayFallBy()
+	if record.Edition < SixthEdition || record.Spec().Electorate == nil || !slices.Contains(change.UnlessVotedIn, record.Id) {
+		return by
+	}
+	return min(by+uint32(len(change.Generations)), record.ElectorateNow().Size)
+}
+
+// fixElectorate is for a job that is being edited, and takes no more sizes. Its leaves must have no field that version 4.0 would fault.
+func fixElectorate(record *api.Job) {
+	if record.Roll.GetMayFallBy() > 0 {
+		record.Roll = proto.CloneOf(record.Roll)
+		record.Roll.MayFallBy = 0
+	}
 }
 
 // dropUnsealedElectorate is for a job that is being edited, and ends. Only a seal's leaf could have proved that word.

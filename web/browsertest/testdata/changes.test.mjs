@@ -113,11 +113,12 @@ const cases = {
   },
 
   async "a change is finished wherever its link breaks"(connecting) {
-    const { organiser, roll, voters, members, polls: [, south] } = await elect(connecting, [1, 1, 1, 1]);
+    const { organiser, roll, voters, members, polls: [north, south] } = await elect(connecting, [1, 1, 1, 1]);
     const wantVoters = async (want) => assert.equal((await organiser.status(south)).voters, want);
     await organiser.settle((await breakingAfter("Submit", (options) => roll.move(0, "South", members, options))).request);
     roll.issue(0, (voters[0] = { group: "South" }));
     await wantVoters(3);
+    assert.equal((await organiser.status(north)).voters, 1);
     voters.push({ group: "South" });
     const { request } = await breakingAfter("GetLeaves", (options) => roll.enlarge(members, options));
     await (await connectOrganiser(connecting)).settle(request);

@@ -94,10 +94,13 @@ export class RollBook {
     }
   }
 
-  /** Keeps the larger of two sizes, since none ever falls. @param {Sizes} [sizes] */
-  #owe({ revision, voters } = { revision: 0, voters: {} }) {
+  /** Keeps the larger of two sizes, unless it is from before a move. @param {Sizes} [sizes] */
+  #owe({ revision, voters, mayFall } = { revision: 0, voters: {} }) {
+    const isLaterMove = mayFall && revision >= this.owed.revision;
     for (const [id, size] of Object.entries(voters)) {
-      this.owed = { revision: Math.max(revision, this.owed.revision), voters: { ...this.owed.voters, [id]: Math.max(size, this.owed.voters[Number(id)] ?? 0) } };
+      const { owed } = this;
+      const kept = isLaterMove ? size : Math.max(size, owed.voters[Number(id)] ?? 0);
+      this.owed = { revision: Math.max(revision, owed.revision), voters: { ...owed.voters, [id]: kept }, mayFall: isLaterMove || owed.mayFall };
     }
   }
 

@@ -7,7 +7,8 @@ import { each, openingOf } from "./election.js";
 
 /** @import { Retrying } from "../quorumglass.js" */
 /** @import { Writer } from "./writer.js" */
-/** @typedef {{revision: number, voters: Record<number, number>}} Sizes has, by poll, how many voters some contests have at a revision of their roll. */
+/** @typedef {{revision: number, voters: Record<number, number>, mayFall?: boolean}} Sizes has, by poll, how many voters some contests have at a revision
+ * of their roll. Unless members have been moved out, a size that is too low only confirms the last, as zero always does. */
 /** @typedef {{rollRevision: number, size: number}} Count */
 
 /** How often a size is offered while other writers keep changing the roll. */
@@ -18,22 +19,26 @@ export function lastCount(spec, counted = { size: spec.electorate?.size, rollRev
   return { rollRevision: Number(counted.rollRevision ?? 0), size: Number(counted.size ?? 0) };
 }
 
-/** Returns what to tell a contest, if anything, given the last that it was told and its roll's revision. @type {(wanted: Count, last: Count, revision: number) => Count | undefined} */
-export function owedCount(wanted, last, revision) {
+/**
+ * Returns what to tell a contest, if anything, given the last that it was told, its roll's revision, and as far as its size may fall.
+ * @type {(wanted: Count, last: Count, revision: number, least: number) => Count | undefined}
+ */
+export function owedCount(wanted, last, revision, least) {
   const present = Math.max(revision, wanted.rollRevision);
   // It is for a later change to say that a size still holds.
   if (last.rollRevision >= present || (present > wanted.rollRevision && wanted.size <= last.size)) return undefined;
-  return { rollRevision: present, size: Math.max(wanted.size, last.size) };
+  return { rollRevision: present, size: Math.max(wanted.size || last.size, least) };
 }
 
 /** It is free, and safe to repeat. @type {(writer: Writer, registrar: Uint8Array, sizes: Sizes, options?: Retrying) => Promise<unknown>} */
-export function setSizes(writer, registrar, { revision, voters }, options) {
+export function setSizes(writer, registrar, { revision, voters, mayFall }, options) {
   /** @type {(id: number, size: number, tries?: number) => Promise<void>} */
   const setSize = async (id, size, tries = mostTries) => {
     if ((await openingOf(writer, id, options)).stage !== "Voting") return;
     const accounts = await writer.readTwo(async (call) => {
       const { job } = await call("GetJob", { id });
-      return owedCount({ rollRevision: revision, size }, lastCount(job.requested.spec, job.roll?.electorate), Number(job.roll?.revision ?? 0));
+      const last = lastCount(job.requested.spec, job.roll?.electorate);
+      return owedCount({ rollRevision: revision, size }, last, Number(job.roll?.revision ?? 0), last.size - ((mayFall && job.roll?.mayFallBy) || 0));
     }, options);
     const owed = accounts.find(Boolean);
     if (!owed) return;

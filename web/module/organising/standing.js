@@ -305,12 +305,12 @@ export class StandingRoll {
     // The caller's list may lack a move that was made beside this one.
     if (lists.length > 0 && seating?.cells.length === after.size) lists.push(seating.cells.map((cell, place) => (place === seat?.place ? seat.cell : cell)));
     /** @type {Sizes} */
-    const sizes = { revision: after.revision, voters: {} };
+    const sizes = { revision: after.revision, voters: {}, mayFall: Boolean(seat) && lists.length > 0 };
     for (const { id, spec, counted } of contests) {
       const last = lastCount(spec, counted);
       const countIn = (/** @type {number[]} */ cells) => this.#present(before, cells, Number(spec.rollRevision ?? 0)).filter((cell) => meetsLimits(spec.electorate?.limits, after.breakdowns, cell)).length;
       const isKnown = lists.length > 0 || last.rollRevision === before.revision || (id in owed.voters && owed.revision === before.revision);
-      if (isKnown && last.rollRevision !== after.revision) sizes.voters[id] = Math.max(owed.voters[id] ?? 0, ...lists.map(countIn));
+      if (isKnown && last.rollRevision !== after.revision) sizes.voters[id] = Math.max(sizes.mayFall ? 1 : (owed.voters[id] ?? 0), ...lists.map(countIn));
     }
     return sizes;
   }

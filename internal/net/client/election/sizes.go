@@ -1,6 +1,7 @@
 package election
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 
@@ -18,17 +19,20 @@ type Sizes struct {
 	Revision uint64 `json:"revision"`
 	// Voters is by poll.
 	Voters map[uint64]uint32 `json:"voters"`
+	// MayFall says that members have been moved out. Otherwise a size that is too low only confirms the last, as zero always does.
+	MayFall bool `json:"may_fall,omitempty"`
 }
 
 // Owed returns what to tell a contest, given the last that it was told and its roll's present revision. It returns nil for nothing.
-func Owed(wanted, last *api.ElectorateSet, present uint64) *api.ElectorateSet {
+// Least is as far as the size may fall.
+func Owed(wanted, last *api.ElectorateSet, present uint64, least uint32) *api.ElectorateSet {
 	switch present = max(present, wanted.RollRevision); {
 	case last.RollRevision >= present:
 		return nil
 	case present > wanted.RollRevision && wanted.Size <= last.Size: // it is for the later change to say that the size still holds
 		return nil
 	}
-	return &api.ElectorateSet{RollRevision: present, Size: max(wanted.Size, last.Size)}
+	return &api.ElectorateSet{RollRevision: present, Size: max(cmp.Or(wanted.Size, last.Size), least)}
 }
 
 // mostTries is how often a size is offered while other writers keep changing the roll.
@@ -41,9 +45,9 @@ func (s Sizes) Set(ctx context.Context, c *organising.Client, payer, registrar e
 	for id, size := range s.Voters {
 		all.Go(func() error {
 			wanted := &api.ElectorateSet{RollRevision: s.Revision, Size: size}
-			err := setSize(ctx, c, payer, registrar, id, wanted)
+			err := setSize(ctx, c, payer, registrar, id, wanted, s.MayFall)
 			for try := 1; try < mostTries && api.ReasonOf(err) == api.Reason_REASON_STALE; try++ {
-				err = setSize(ctx, c, payer, registrar, id, wanted)
+				err = setSize(ctx, c, payer, registrar, id, wanted, s.MayFall)
 			}
 			switch api.ReasonOf(err) {
 			case api.Reason_REASON_STALE, api.Reason_REASON_TOO_LATE, api.Reason_REASON_NOT_FOUND:
@@ -55,7 +59,7 @@ func (s Sizes) Set(ctx context.Context, c *organising.Client, payer, registrar e
 	return all.Wait()
 }
 
-func setSize(ctx context.Context, c *organising.Client, payer, registrar ed25519.PrivateKey, id uint64, wanted *api.ElectorateSet) error {
+func setSize(ctx context.Context, c *organising.Client, payer, registrar ed25519.PrivateKey, id uint64, wanted *api.ElectorateSet, mayFall bool) error {
 	job, err := c.Job(ctx, id)
 	if err == nil {
 		job, err = awaitKey(ctx, c.Client, job) // before which the ledger takes no size
@@ -63,7 +67,11 @@ func setSize(ctx context.Context, c *organising.Client, payer, registrar ed25519
 	if err != nil || job.Stage > api.Stage_STAGE_VOTING {
 		return err
 	}
-	owed := Owed(wanted, job.ElectorateNow(), job.GetRoll().GetRevision())
+	least := job.ElectorateNow().Size
+	if mayFall {
+		least = job.LeastElectorate()
+	}
+	owed := Owed(wanted, job.ElectorateNow(), job.GetRoll().GetRevision(), least)
 	if owed == nil {
 		return nil
 	}

@@ -32,7 +32,7 @@ func Limits(breakdowns []*api.Breakdown, admitted map[string][]string) (limits [
 	return limits, nil
 }
 
-// SetElectorate says how many have been in a contest at any time up to the present revision of its roll, and returns
+// SetElectorate says how many have been in a contest at any time up to the present revision of its roll, less those moved out, and returns
 // once the log shows that. It is refused as Stale if the roll has changed again, or a size has been given for this revision.
 func (c *Client) SetElectorate(ctx context.Context, payer, registrar ed25519.PrivateKey, id, rollRevision uint64, size uint32) error {
 	set := &api.SetElectorate{Job: id, Registrar: registrar.Public().(ed25519.PublicKey), RollRevision: rollRevision, Size: size}

@@ -49,7 +49,18 @@ export function checkElectorate(poll) {
   if (!roll?.electorate) return;
   const { timeMs, rollRevision, size } = roll.electorate;
   rule(spec.electorate && record.sealed && timeMs >= record.keyed.timeMs && timeMs < poll.closesMs, "an electorate was set while there was no open contest");
-  rule(rollRevision > spec.rollRevision && rollRevision <= roll.revision && size >= spec.electorate.size, "the later electorate is of the wrong revision, or is smaller");
+  rule(rollRevision > spec.rollRevision && rollRevision <= roll.revision && size > 0, "the later electorate is of the wrong revision, or is empty");
+}
+
+/**
+ * From edition 6 a size may fall by one for each link that was ended before its voter had voted.
+ * @type {(poll: Poll, changes: {guarded: boolean, rollChanged: {revision: bigint, generations: unknown[]}}[]) => void}
+ */
+export function checkFall(poll, changes) {
+  const { size, rollRevision } = electorateOf(poll);
+  const ending = changes.filter(({ guarded, rollChanged }) => poll.edition >= 6 && guarded && rollChanged.revision <= rollRevision);
+  const ended = ending.reduce((sum, { rollChanged }) => sum + rollChanged.generations.length, 0);
+  rule(size + ended >= (poll.spec.electorate?.size ?? 0), "the later electorate is smaller by more than were moved out");
 }
 
 /**
@@ -59,5 +70,5 @@ export function checkElectorate(poll) {
 export function allOfContestVoted(poll, { timeMs, revision, ballots }) {
   const last = electorateOf(poll);
   if (last.timeMs !== undefined && last.timeMs >= timeMs) return ballots >= poll.spec.electorate.size;
-  return last.rollRevision === revision && ballots >= last.size;
+  return last.rollRevision === revision && ballots >= Math.max(last.size, poll.spec.electorate.size);
 }
