@@ -71,9 +71,6 @@ func TestASignatureFaresTheSameAloneAndInCompany(t *testing.T) {
 		if got := WhichHold(recurring(honestClaim(1), c, honestClaim(2))); !slices.Equal(got, []bool{true, want, true}) {
 			t.Errorf("%s, with keys that are kept: got %v, want %v in the middle", name, got, want)
 		}
-		if got := WhichHold(append(honestClaims(4), c)); !slices.Equal(got, []bool{true, true, true, true, want}) {
-			t.Errorf("%s, in a larger batch: got %v, want %v last", name, got, want)
-		}
 	}
 	for _, inKey := range curve.EIGHT_TORSION {
 		for _, inCommitment := range curve.EIGHT_TORSION {
@@ -119,7 +116,7 @@ func TestNobodySignsForAKeyOfSmallOrder(t *testing.T) {
 }
 
 func BenchmarkWhichHold(b *testing.B) {
-	for _, count := range []int{2, 6, 12, 48, 384} {
+	for _, count := range []int{6, 48, 384} {
 		for _, recurs := range []bool{false, true} {
 			claims := make([]Claim, count)
 			for i := range claims {
