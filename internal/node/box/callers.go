@@ -40,6 +40,8 @@ type limits struct {
 	carriers *limit.Allowance
 	// What gateways read for the public takes nothing from their voters.
 	observers *limit.Allowance
+	// Members who wait for a total or an end take nothing from those who bring shares.
+	listeners *limit.Allowance
 	// undrawn counts the calls in [Box.awaitDraw].
 	undrawn *semaphore.Weighted
 }
@@ -59,6 +61,7 @@ func newLimits() *limits {
 		},
 		carriers:  &limit.Allowance{Name: "work from the shard's other boxes", Memory: limit.NewBudget(192*mib, 96*mib)},
 		observers: &limit.Allowance{Name: "work that gateways read for the public", Memory: limit.NewBudget(128*mib, 96*mib), Lane: limit.NewLane(own)},
+		listeners: &limit.Allowance{Name: "members who follow a close at this box", Memory: limit.NewBudget(256*mib, 32*mib), Rate: limit.NewRate(1024*mib, 64*mib)},
 		undrawn:   semaphore.NewWeighted(1024),
 	}
 }
@@ -70,6 +73,8 @@ func (l *limits) of(who role, path string) (*limit.Allowance, error) {
 		return l.carriers, nil
 	case path == apiconnect.WorkServiceStoreWorkProcedure:
 		return nil, api.Refuse(api.Reason_REASON_NOT_ALLOWED, "only a box of this shard may store work")
+	case path == apiconnect.MemberServiceFollowCloseProcedure && who == member:
+		return l.listeners, nil
 	case who == gateway && readsWork(path):
 		return l.observers, nil
 	case !bringsWork(path) || who == member || who == replica:
@@ -145,6 +150,8 @@ func (b *Box) serve(w http.ResponseWriter, r *http.Request, kept *connections) {
 	}
 	route := limit.Route{MaxBody: 64 << 10, Serve: b.handle}
 	switch path {
+	case apiconnect.MemberServiceFollowCloseProcedure:
+		w, r = rpc.Quietly(w, r)
 	case apiconnect.WorkServiceCarryProcedure:
 		w, r = rpc.Quietly(w, r)
 		fallthrough
@@ -158,6 +165,8 @@ func (b *Box) serve(w http.ResponseWriter, r *http.Request, kept *connections) {
 // roleInPolls goes by the call too. Anybody can name a member's key as a poll's own gateway, and that must take nothing from the member.
 func (o *opening) roleInPolls(key ed25519.PublicKey, path string) role {
 	switch isMember, isGateway := o.holder.IsMember(key), o.store.IsOwnGateway(key); {
+	case path == apiconnect.MemberServiceFollowCloseProcedure && (isMember || o.closing.WasMember(key)):
+		return member
 	case isMember && (!isGateway || bringsWork(path) || readsWork(path)):
 		return member
 	case isGateway:

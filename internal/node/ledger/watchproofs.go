@@ -1,11 +1,13 @@
 package ledger
 
-// What a watch may leave out, since its reader has it already.
+// What a watch may leave out, since its reader has it already or gets it from a box.
 
 import (
+	"context"
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/watch"
 )
 
 // hasProved notes that a job is being sent, and reports whether its reader has the proof already.
@@ -53,6 +55,34 @@ func (s *watchStream) oldLeaves(job *api.Job) int {
 		delete(s.proved, job.Id)
 	}
 	return had
+}
+
+// isLeftToBoxes reports whether a box is to prove a job's stage. It can do so only to a member that has had all but the job's close proved.
+func (s *watchStream) isLeftToBoxes(job *api.Job) bool {
+	if !s.leftToBoxes || !s.node.state.Hub().ToldByBoxes(job) {
+		return false
+	}
+	beforeSeal := len(job.Leaves)
+	for _, has := range []bool{job.Sealed != nil, job.Closed != nil, job.Final != nil, job.Payment != nil} {
+		if has {
+			beforeSeal--
+		}
+	}
+	return s.proved[job.Id] >= beforeSeal
+}
+
+// hint gives only a job's stage, and what its members need to take their turns.
+func (s *watchStream) hint(ctx context.Context, update watch.Update) (*api.WatchJobsResponse_Update, error) {
+	job := update.Job
+	delete(s.decrypting, job.Id)
+	// The member gives its box only a moment more, and no box can know before the leaves are cosigned.
+	_, err := s.node.prover.Await(ctx, slices.Max(job.Leaves)+1)
+	if !job.Stage.Final() {
+		brief := &api.Job{Id: job.Id, Revision: job.Revision, Stage: job.Stage, Shares: job.Shares, Lost: job.Lost, Closed: &api.Closed{TimeMs: job.Closed.TimeMs}}
+		return &api.WatchJobsResponse_Update{Job: brief, Called: update.Called}, err
+	}
+	delete(s.proved, job.Id)
+	return &api.WatchJobsResponse_Update{Job: &api.Job{Id: job.Id, Revision: job.Revision, Stage: job.Stage}}, err
 }
 
 // withoutMilestones halves what each member must decode in a poll's busiest second.

@@ -3,8 +3,10 @@ package records
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
 // EagerSpares may give a share at once, so that a paused member costs no time.
@@ -35,4 +37,13 @@ func WorkingRank(proved, heard *api.Job, member int) int {
 		}
 	}
 	return rank
+}
+
+// HintWithin is how soon after a total a replica speaks of it to a member that listens at a box.
+const HintWithin = 1500 * time.Millisecond
+
+// ToldByBoxes reports whether a keyed job's members may hear of its total and its end from its shard's boxes in a rush.
+// Its total must be bound to its key, as from version 3. It is a convention, and no rule depends on it.
+func ToldByBoxes(job *api.Job) bool {
+	return job.GetKeyed() != nil && job.Edition >= genesis.FifthEdition && job.Spec().GetVersion() != 0
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/operator/seat"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
 // needs has the proved stage without which each task must not start.
@@ -24,16 +25,19 @@ var needs = map[seat.Kind]api.Stage{
 func TestNothingIsDoneWithoutProof(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		secrets := seat.Secrets{Key: true}
-		s := newSeat(rapid.IntRange(1, 7).Draw(t, "member"), &secrets, 0, rapid.Uint64().Draw(t, "seed"))
+		config := configOf(rapid.IntRange(1, 7).Draw(t, "member"), &secrets, 0, rapid.Uint64().Draw(t, "seed"))
+		mayListen := rapid.Bool().Draw(t, "boxes")
+		config.LeftToBoxes = func() bool { return mayListen && rapid.Bool().Draw(t, "left") }
+		s := seat.New(config)
 		now, proved, running := start, api.Stage(0), []int{0}
 		v3 := rapid.Bool().Draw(t, "v3")
 		for i := 0; i < 200 && !s.Over(); i++ {
-			news := seat.News{Heard: anyRecord(t)}
+			news := seat.News{Heard: anyRecord(t), TotalAt: now.Add(time.Duration(rapid.IntRange(-5, 5).Draw(t, "total")) * time.Second)}
 			var event seat.Event = seat.Tick{}
 			switch rapid.IntRange(0, 9).Draw(t, "move") {
 			case 0:
 				news.Proved = record(rapid.SampledFrom([]api.Stage{2, 2, 3, 3, 3, 4, 4, 6}).Draw(t, "proved"))
-				if v3 {
+				if news.Proved.Edition = genesis.FifthEdition; v3 {
 					makeVersion3(news.Proved, rapid.SliceOfN(rapid.Uint32Range(1, 70), 0, 3).Draw(t, "moves"), rapid.Bool().Draw(t, "sealed"))
 				}
 				event, proved = news, max(proved, news.Proved.Stage)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/operator/seat"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -23,8 +24,8 @@ var start = time.UnixMilli(1_800_000_000_000)
 // Each follows one poll of 3 of 7. It is drawn at 0s with a key window of 20s,
 // keyed at 1s, closes at 1h, and has 20s to decrypt.
 //
-//	seat member=N [rtt=D] [v3]   a new seat, whose epoch key is in its folder
-//	news [heard=STAGE] [proved=STAGE] [dealings=…] [anchors=…] [shares=…] [lost=…] [missed] [moves=MINUTES,…] [sealed]
+//	seat member=N [rtt=D] [v3] [boxes]   a new seat, whose epoch key is in its folder
+//	news [heard=STAGE] [proved=STAGE] [dealings=…] [anchors=…] [shares=…] [lost=…] [missed] [moves=MINUTES,…] [sealed] [total=TIME]
 //	done KIND [err=REASON] [missing=N] [and, for Fetch, as news]
 //	secrets [key] [opening] [over]
 //	wait until=TIME              ticks whenever the seat asks to be woken
@@ -46,11 +47,11 @@ type scenario struct {
 	directive *datadriven.TestData
 	lines     []string
 
-	seat    *seat.Seat
-	v3      bool
-	now     time.Time
-	secrets seat.Secrets
-	running map[int]seat.Kind
+	seat      *seat.Seat
+	v3, boxes bool
+	now       time.Time
+	secrets   seat.Secrets
+	running   map[int]seat.Kind
 }
 
 func (s *scenario) play() {
@@ -59,7 +60,11 @@ func (s *scenario) play() {
 	case "seat":
 		s.secrets, s.running = seat.Secrets{Key: true}, make(map[int]seat.Kind)
 		s.v3 = d.HasArg("v3")
-		s.seat = newSeat(int(s.numbers("member")[0]), &s.secrets, s.duration("rtt", 0), 1)
+		config := configOf(int(s.numbers("member")[0]), &s.secrets, s.duration("rtt", 0), 1)
+		if s.boxes = d.HasArg("boxes"); s.boxes {
+			config.LeftToBoxes = func() bool { return true }
+		}
+		s.seat = seat.New(config)
 	case "news":
 		s.step(s.news())
 	case "done":
@@ -81,13 +86,17 @@ func (s *scenario) play() {
 }
 
 func newSeat(member int, secrets *seat.Secrets, roundTrip time.Duration, seed uint64) *seat.Seat {
-	return seat.New(seat.Config{
+	return seat.New(configOf(member, secrets, roundTrip, seed))
+}
+
+func configOf(member int, secrets *seat.Secrets, roundTrip time.Duration, seed uint64) seat.Config {
+	return seat.Config{
 		Operator:   []byte{byte(member)},
 		Secrets:    func(*api.Job) seat.Secrets { return *secrets },
 		RoundTrip:  func() time.Duration { return roundTrip },
 		SpareDelay: 250 * time.Millisecond, BackupDelay: 150 * time.Millisecond,
 		Random: rand.New(rand.NewPCG(seed, 0)),
-	})
+	}
 }
 
 func (s *scenario) step(event seat.Event) {
@@ -97,7 +106,7 @@ func (s *scenario) step(event seat.Event) {
 		case seat.Cancel:
 			line += " " + s.running[action.ID].String()
 			delete(s.running, action.ID)
-		case seat.Check:
+		case seat.Check, seat.DoubtBox, seat.DoubtShard:
 		default:
 			s.running[action.ID] = action.Kind
 		}
@@ -111,6 +120,9 @@ func (s *scenario) step(event seat.Event) {
 func details(action seat.Action) (text string) {
 	if action.Kind == seat.Fetch && action.Stage != 0 {
 		text += " at least " + action.Stage.Name()
+	}
+	if action.Kind == seat.Listen && action.Stage == api.Stage_STAGE_DECRYPTING {
+		text += " for the total"
 	}
 	if action.Kind == seat.Share && action.Anchor != nil {
 		text += " on its anchor"
@@ -149,6 +161,12 @@ func (s *scenario) news() seat.News {
 	news.Missed = s.directive.HasArg("missed")
 	if s.v3 && news.Proved != nil {
 		makeVersion3(news.Proved, s.numbers("moves"), s.directive.HasArg("sealed"))
+	}
+	if s.boxes && news.Proved != nil {
+		news.Proved.Edition = genesis.FifthEdition
+	}
+	if s.directive.HasArg("total") {
+		news.TotalAt = start.Add(s.duration("total", 0))
 	}
 	if heard := news.Heard; heard != nil {
 		heard.Lost = s.numbers("lost")

@@ -1,0 +1,125 @@
+package seat
+
+// In a rush the watched replica leaves totals and ends to the boxes. It only hints, a little later, that a poll has
+// moved on. So a member that goes first listens at a box from before the close, and a spare once it is called, or the poll
+// is old or over. If the box does not prove what the replica has said, other boxes are asked, and only then a replica.
+
+import (
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+const (
+	// Members begin to listen so long before the close, and up to listenSpread more. That keeps clear of the last ballots.
+	listenAhead, listenSpread = time.Second, 3 * time.Second
+	// spareListensAhead of the time when it goes uncalled, a spare gets its total.
+	spareListensAhead = 500 * time.Millisecond
+	// boxPatience is how long each box has to prove a total of which the replica has spoken.
+	boxPatience = 250 * time.Millisecond
+	// endPatience takes its place for an end, which is in no hurry, and while the replica has no time to spare.
+	endPatience = time.Second
+	// After so many patiences a replica is asked. Enough boxes have been by then that one is honest.
+	patiences = 3
+)
+
+// An ear is what a seat remembers of its listening.
+type ear struct {
+	// at is when to begin for the present close, or zero if that is not settled yet.
+	at time.Time
+	// done means that the boxes have no more to say.
+	done bool
+	// dueAt is when the proof of what the replica has said is due, or the last doubt was raised.
+	dueAt  time.Time
+	doubts int
+}
+
+// noteHint settles when a proof is due. A later hint can only bring that forward.
+func (s *Seat) noteHint(news News) {
+	e, due := &s.ear, s.now
+	if !s.isBehind() || (s.listen.kind == 0 && !s.leftToBoxes()) {
+		return
+	}
+	if news.Heard.Stage == api.Stage_STAGE_DECRYPTING && !news.TotalAt.IsZero() && s.leftToBoxes() {
+		wait := records.HintWithin
+		if s.isSpare() {
+			wait = longestSpareWait - spareListensAhead
+		}
+		due = s.now.Add(min(max(news.TotalAt.Add(wait).Sub(s.now), 0), wait))
+	}
+	if e.dueAt.IsZero() || due.Before(e.dueAt) {
+		e.dueAt = due
+	}
+}
+
+// isBehind reports whether the replica has said more than the log has proved.
+func (s *Seat) isBehind() bool { return s.proved == nil || s.heard.GetStage() > s.stage() }
+
+func (s *Seat) leftToBoxes() bool {
+	return s.config.LeftToBoxes != nil && s.config.LeftToBoxes() && records.ToldByBoxes(s.proved)
+}
+
+func (s *Seat) isSpare() bool {
+	return records.WorkingRank(s.proved, s.heard, s.member) >= int(s.proved.Spec().Threshold)
+}
+
+// nextListen never gives up a box that it has begun with, since the replica may have kept news back meanwhile.
+func (s *Seat) nextListen() Kind {
+	if !s.isBehind() {
+		s.ear.dueAt, s.ear.doubts = time.Time{}, 0
+	}
+	switch {
+	case s.round.stage.Final() || s.ear.done:
+		return 0
+	case s.listen.kind != 0:
+		return Listen
+	case !s.leftToBoxes():
+		return 0
+	case s.round.stage > api.Stage_STAGE_VOTING, s.isBehind() && s.reached(s.ear.dueAt):
+		return Listen
+	case s.isSpare():
+		return 0
+	}
+	if s.ear.at.IsZero() {
+		s.ear.at = s.deadline().Add(-listenAhead - s.upTo(listenSpread))
+	}
+	if !s.reached(s.ear.at) {
+		return 0
+	}
+	return Listen
+}
+
+// describeListen asks for the total, unless the seat has it or is too late to use it.
+func (s *Seat) describeListen() Action {
+	action := Action{Kind: Listen, ID: s.listen.id, Job: s.proved, Stage: api.Stage_STAGE_COMPLETE}
+	if s.round.stage == api.Stage_STAGE_VOTING && s.heard.GetStage() <= api.Stage_STAGE_DECRYPTING {
+		action.Stage = api.Stage_STAGE_DECRYPTING
+	}
+	return action
+}
+
+// awaitsBoxes reports whether the boxes still have time to prove what the replica has said.
+func (s *Seat) awaitsBoxes() bool {
+	e := &s.ear
+	if e.dueAt.IsZero() || e.done {
+		return false
+	}
+	if s.listen.kind == 0 {
+		return !s.reached(e.dueAt)
+	}
+	patience := s.scaled(boxPatience)
+	if s.heard.GetStage().Final() || s.swamped() {
+		patience = max(patience, endPatience)
+	}
+	// Each step has its time in full, even if this machine was too busy to take it when it was due.
+	if e.doubts < patiences && s.reached(e.dueAt.Add(patience)) {
+		doubt := Action{Kind: DoubtBox}
+		if e.dueAt, e.doubts = s.now, e.doubts+1; e.doubts == patiences {
+			doubt = Action{Kind: DoubtShard, Job: s.proved}
+		}
+		s.actions = append(s.actions, doubt)
+		s.reached(e.dueAt.Add(patience))
+	}
+	return e.doubts < patiences
+}
