@@ -3,6 +3,7 @@ package operator_test
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,5 +49,34 @@ func TestAWatchCannotHideTotalsBehindAFalseRush(t *testing.T) {
 				t.Errorf("poll %d ended with %v", p.ID, job.Final)
 			}
 		}
+	})
+}
+
+// A lookCounter is a falseRush that counts the look-ups of polls.
+type lookCounter struct {
+	falseRush
+	bare, proved *atomic.Int32
+}
+
+func (c lookCounter) GetJob(ctx context.Context, request *api.GetJobRequest) (*api.GetJobResponse, error) {
+	map[bool]*atomic.Int32{false: c.bare, true: c.proved}[request.WithProof].Add(1)
+	return c.falseRush.GetJob(ctx, request)
+}
+
+func TestLooksThatFindNothingInARushAskForNoProof(t *testing.T) {
+	inEdition3(t, bubble.Config{Shards: 1}, 0, func(t *testing.T, r *rig) {
+		p, bare, proved := r.voted(20*time.Second, nil), new(atomic.Int32), new(atomic.Int32)
+		defer r.misleadOperators(func(behind apiconnect.LedgerServiceClient) apiconnect.LedgerServiceHandler {
+			return lookCounter{falseRush{behind}, bare, proved}
+		})()
+		time.Sleep(time.Until(p.Closes) - time.Second)
+		r.Boxes[0].Host.SetPaused(true)
+		proved.Store(0)
+		time.Sleep(45 * time.Second)
+		if bare.Load() == 0 || proved.Load() > 0 {
+			t.Errorf("while the poll had no total, members made %d looks with a proof and %d with none", proved.Load(), bare.Load())
+		}
+		r.Boxes[0].Host.SetPaused(false)
+		r.wantCounted(p.Result())
 	})
 }

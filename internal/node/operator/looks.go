@@ -4,6 +4,7 @@ package operator
 // replica's word, and that may be hiding the totals. So only looks that find nothing are rationed.
 
 import (
+	"context"
 	"sync"
 
 	"golang.org/x/time/rate"
@@ -44,4 +45,18 @@ func (s *seats) lookFurther() {
 			}
 		}
 	}
+}
+
+// glance asks for no proof in a rush, when most looks find their polls still in line. A proof of that
+// would show no more than the replica's word does, since the log may always have gone further.
+func (w *worker) glance(ctx context.Context, task seat.Action) (news seat.News, unchanged bool) {
+	proved := w.proved(w.id)
+	if task.Stage != api.Stage_STAGE_UNSPECIFIED || proved.GetStage() != api.Stage_STAGE_VOTING || !w.ledger.Pool.Rush.Load() {
+		return news, false
+	}
+	response, err := w.ledger.GetJob(ctx, &api.GetJobRequest{Id: w.id})
+	if job := response.GetJob(); err != nil || job.GetStage() != proved.Stage || len(job.Moves) != len(proved.Moves) {
+		return news, false
+	}
+	return w.take(seat.News{Heard: response.Job, Proved: proved}, nil), true
 }
