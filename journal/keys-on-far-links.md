@@ -30,7 +30,7 @@ The worst key of each run of `TestLimitsInARollingRestart`, at 5 of 7. Each row 
 | Change | Runs | Within 2.0 s | Worst key, s |
 |---|--:|--:|---|
 | None | 2 | 1 | 1.98, 2.21 |
-| Both connections for work are open from the start, and dialled again as soon as one ends | 3 | 0 | 2.21 to 2.39 |
+| Both connections for work are open from the start, and dialled again as soon as one ends | 4 | 0 | 2.21 to 2.39 |
 | Spares are called two round trips after the poll's last dealing was logged | 6 | 1 | 1.82 to 2.60 |
 | A dealing waits at most 100 ms, and twenty times as long as its check took; and three round trips for spares | 8 | 3 | 1.80 to 2.54 |
 | The proof of the log needs no leader | 8 | 7 | 1.70 to 1.92, and 2.40 |

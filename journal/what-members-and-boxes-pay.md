@@ -30,7 +30,7 @@ With two shards of boxes apart at 3 of 4, the boxes took 20.5 ms: 6.5 for checks
 
 **There was no hidden two thirds.** No close had a handshake to speak of, and page faults were 0.8 ms at operators and 0.6 at replicas. No function outside the proofs had 4%. Two things make the same close look several times dearer.
 
-- **Shares that are not prepared.** Each then costs 5.5 ms more, which is 33 a poll. Members put preparing off while dealings are starved or the ledger is swamped, so a run whose keys end just before its close measures that. With 14 s between the last request and the close, it was 5 ms of the operators' 19.
+- **Shares that are not prepared.** Each then costs 5.5 ms more, which is 33 a poll. Members put preparing off while dealings are starved or the ledger is swamped, so a run whose keys end just before its close measures that. With 10 s between the last request and the close, it was 5 ms of the operators' 19.
 - **A crowded host.** One build's operators took 14, 20 and 31 ms in three runs within five minutes. With 50 polls on 330 operators, each at its first close, on two shared cores, they took 54.
 
 ## Each change
