@@ -63,6 +63,7 @@ func (o *observation) run(ctx context.Context) (*Result, error) {
 		o.observer.needRecords()
 	}
 	var prepare <-chan time.Time
+	var turns chan struct{}        // set while preparing waits for its turn
 	var overdue <-chan *time.Timer // set while a recheck waits for its turn
 	var plannedFor int64           // the close, which can move
 	recheck := time.NewTimer(o.quietPeriod())
@@ -82,7 +83,12 @@ func (o *observation) run(ctx context.Context) (*Result, error) {
 				recheck.Reset(o.quietPeriod())
 			}
 		case <-prepare:
+			turns = o.observer.turnsToPrepare(o.job.Record.Requested.GetShard())
+		case turns <- struct{}{}:
 			o.prepare(ctx)
+			<-turns
+			turns = nil
+			o.waiter.wake() // it may have closed meanwhile
 		case <-recheck.C:
 			if o.untilClose() <= 0 {
 				if overdue == nil {
@@ -100,6 +106,14 @@ func (o *observation) run(ctx context.Context) (*Result, error) {
 		}
 		if err != nil {
 			return nil, err
+		}
+	}
+	if turns != nil && o.job.Record.GetStage() == api.Stage_STAGE_COMPLETE { // or thousands might be fetched at once
+		select {
+		case turns <- struct{}{}:
+			o.prepare(ctx)
+			<-turns
+		case <-ctx.Done():
 		}
 	}
 	return o.finish(ctx)
@@ -257,12 +271,6 @@ func (o *observation) proveOverdue(ctx context.Context, expected api.Stage, give
 // If it cannot, the result only comes later.
 func (o *observation) prepare(ctx context.Context) {
 	if o.check != nil {
-		return
-	}
-	select {
-	case o.observer.preparing <- struct{}{}:
-		defer func() { <-o.observer.preparing }()
-	case <-ctx.Done():
 		return
 	}
 	job := o.job

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxPreparing bounds the polls whose keys and slices, most of a megabyte
+	// maxPreparing bounds one shard's polls whose keys and slices, most of a megabyte
 	// for each, are being fetched at once. From afar a poll takes a second, and
 	// hundreds must fit between their anchors and their close.
 	maxPreparing = 48
@@ -33,7 +33,6 @@ const (
 type Observer struct {
 	client    *Client
 	stop      context.CancelFunc
-	preparing chan struct{}
 	overdue   chan struct{}
 	ahead     chan struct{}
 	lookingUp chan struct{}
@@ -43,6 +42,8 @@ type Observer struct {
 	mu      sync.Mutex
 	waiters map[uint64]map[*waiter]bool
 	synced  bool
+	// preparing is by shard, so that one whose boxes are down holds up no other's polls.
+	preparing map[uint32]chan struct{}
 	// covered is the index up to which the streams claim to have brought all the news.
 	covered uint64
 }
@@ -72,7 +73,7 @@ func (c *Client) NewObserver(ids ...uint64) *Observer {
 	o := &Observer{
 		client:    c,
 		stop:      stop,
-		preparing: make(chan struct{}, maxPreparing),
+		preparing: map[uint32]chan struct{}{},
 		overdue:   make(chan struct{}, maxOverdue),
 		ahead:     make(chan struct{}, maxAhead),
 		lookingUp: make(chan struct{}, maxLookingUp),
@@ -122,6 +123,16 @@ func (o *Observer) add(id uint64) *waiter {
 	}
 	o.waiters[id][w] = true
 	return w
+}
+
+// turnsToPrepare returns a channel that has a value for each of a shard's polls that is being prepared.
+func (o *Observer) turnsToPrepare(shard uint32) chan struct{} {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.preparing[shard] == nil {
+		o.preparing[shard] = make(chan struct{}, maxPreparing)
+	}
+	return o.preparing[shard]
 }
 
 func (o *Observer) remove(id uint64, w *waiter) {
