@@ -41,7 +41,7 @@ type Service struct {
 	verifier *verify.Verifier
 	shards   *shards.Link
 
-	logRuns   *cache.Cache[[2]uint64, *api.FollowLogResponse]
+	logRuns   *cache.Cache[[2]uint64, encodedRun]
 	turnTrees *cache.Cache[uint64, *intake.TurnTree]
 }
 
@@ -49,7 +49,7 @@ type Service struct {
 func New(r Replica, s *state.State, prover *Prover, blobs *Blobs, verifier *verify.Verifier, link *shards.Link) *Service {
 	return &Service{
 		replica: r, state: s, prover: prover, blobs: blobs, verifier: verifier, shards: link,
-		logRuns:   cache.New[[2]uint64, *api.FollowLogResponse](runBudget),
+		logRuns:   cache.New[[2]uint64, encodedRun](runBudget),
 		turnTrees: cache.New[uint64, *intake.TurnTree](turnTreeBudget),
 	}
 }
