@@ -28,6 +28,8 @@ type Config struct {
 	Network *evidence.Network
 	// Patience is for how long a replica may be silent, or behind another. The default is a second.
 	Patience time.Duration
+	// Spread should differ between followers, so that those of a replica that fails do not all go to the same one.
+	Spread int
 	// CacheBytes bounds the polls' keys that are kept. The default is 128 MiB.
 	CacheBytes int
 	// Keeps, if set, says which of the jobs that are requested are worth their memory. Any other is fetched if it is asked for.
@@ -143,10 +145,11 @@ func (f *Follower) Run(ctx context.Context, from tlog.Tree, handle func(*evidenc
 	}
 
 	// Strictly in turn: a liar passes every probe, and may be the only one that does.
-	for turn, failures := f.jobs.ledger.Load().Pool.Order(ctx)[0], 0; ctx.Err() == nil; turn++ {
+	first := f.jobs.ledger.Load().Pool.Order(ctx)[0]
+	for turn, failures := 0, 0; ctx.Err() == nil; turn++ {
 		ledger := f.jobs.ledger.Load()
 		pool := ledger.Pool
-		replica := turn % pool.Len()
+		replica := (first + f.stepsAt(turn, pool.Len())) % pool.Len()
 		rounds := min(failures/pool.Len(), mostDoublings)
 		heard, err := f.stay(ctx, ledger, replica, f.cfg.Patience<<rounds, deliver)
 		f.cfg.Log.Debug("no longer following the log at a replica", "replica", replica+1, "why", err)
@@ -166,6 +169,14 @@ func (f *Follower) Run(ctx context.Context, from tlog.Tree, handle func(*evidenc
 		sleep.For(ctx, pool.Backoff(hedge.LeastPause<<rounds))
 	}
 	return context.Cause(ctx)
+}
+
+// stepsAt returns how far from its first replica the follower goes at some turn. Each round has every replica once.
+func (f *Follower) stepsAt(turn, replicas int) int {
+	if turn %= replicas; turn == 0 {
+		return 0
+	}
+	return 1 + (turn-1+f.cfg.Spread)%(replicas-1)
 }
 
 // checkKept is brief, since a liar can bring it about.
