@@ -994,6 +994,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Review of the mends of trust and mail](review-of-trust-and-mail.md)
 - [A newcomer's box never heard of its era](new-box-never-hears-of-its-era.md)
 - [A command that was verified ahead across a handover could part the replicas](foreseen-in-another-era.md)
+- [A dead shard's polls held up an observer's other results](one-shard-held-up-other-results.md)
 - [A request that needed no quote was refused by a long line](whole-request-not-asked-again.md)
 - [Gateways that fell half a minute behind never caught up](repeated-stubs-end-their-own-answers.md)
 - [A pass that was refused long before the close left a false warning](refused-pass-left-a-warning.md)

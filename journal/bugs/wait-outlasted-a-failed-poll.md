@@ -8,6 +8,6 @@
 
 **Fix.** It gives that up once every gateway has twice said that they are unavailable, which is the rule by which `results` says that the proofs are away. If the poll then completes, they are fetched again.
 
-**Left.** One observer prepares 48 polls at a time, so with thousands on a dead shard, the others' results come later.
+Other shards' results were [held up too](one-shard-held-up-other-results.md).
 
 **Test.** `TestAnObserverHearsThatAPollFailedWithoutItsBoxes` in internal/node/box.
