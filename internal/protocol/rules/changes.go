@@ -47,7 +47,7 @@ type Account struct {
 // A Record is a job with its bulky parts. In [Changes], a part is nil unless it changed.
 type Record struct {
 	Job *api.Job
-	// Key is the sum of the dealings so far: the job's key once Job.Keyed is set, when [Saved] does without it.
+	// Key is the sum of the dealings so far: the job's key once Job.Keyed is set.
 	Key []byte
 	// Sum is the sum of the batches so far: the total once Job.Closed is set.
 	Sum []byte

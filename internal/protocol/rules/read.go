@@ -37,6 +37,15 @@ func (s *State) Find(id uint64) (*api.Job, error) {
 	return j.record, nil
 }
 
+// Record returns an open job with all of its parts, freshly encoded.
+func (s *State) Record(id uint64) (Record, bool) {
+	j, ok := s.open[id]
+	if !ok {
+		return Record{}, false
+	}
+	return j.export(parts{key: true, ballots: true, revoked: true}), true
+}
+
 // Roll returns a standing roll, or that of an open job, or nil.
 func (s *State) Roll(id uint64) *api.VoterRoll {
 	if r, ok := s.rolls.byID[id]; ok {

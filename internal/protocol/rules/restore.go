@@ -154,7 +154,7 @@ func (s *State) restoreJob(record Record) (*openJob, error) {
 	if closed := j.record.Closed; j.record.Boxed() && closed != nil && closed.TotalHash == nil {
 		j.total = record.Sum
 	}
-	if len(j.record.Dealings) > 0 && j.record.Keyed == nil {
+	if len(j.record.Dealings) > 0 {
 		if _, err := bfv.ParseKey(params.Profile, record.Key); err != nil {
 			return nil, err
 		}
