@@ -67,8 +67,8 @@ In [`federation`](federation.md) the killed leader needed 39 s to catch up. The 
 A chunk now doubles while it comes within half a second, up to 7 MiB, which is what fits a frame. On a slow link it stays at one. Of three replicas with 80 ms between them, one that had missed 150 MB served after **4.4 s, against 16.6**, in one run of each.
 Several chunks in flight would gain more. But the gate would then have to deal with lost and reordered ones, and it is what the ledger's safety rests on.
 
-A restart also read and parsed the key of every open poll, which the rules never use again. Without that, 20,000 polls load in 1.4 to 1.8 s, against 2.5 to 3.0, and hold 309 MB, against 696. With the machine's disk crowded, either build took 5 to 8 s.
-A replica that has not restarted still holds those keys. They have no pointers, and the heap may grow by as much as is live. So dropping them would only have the collector run more often.
+A restart also reads and parses the key of every open poll, which the rules never use again. Without that (57f72826), 20,000 polls loaded in 1.4 to 1.8 s, against 2.5 to 3.0, and held 309 MB, against 696. The later build of the first table had that change.
+**It was taken back,** since a start would no longer find that a key is missing. The memory is no loss: keys have no pointers, and the heap may grow by as much as is live, so without them the collector runs more often.
 
 ## Rows
 

@@ -57,13 +57,18 @@ func TestAStartSyncsItsTablesSideBySide(t *testing.T) {
 	s.Close()
 }
 
-// compactingAtStart is a disk from which a start will write those tables, and then compact them with the last start's.
+// compactingAtStart is a disk from which a start will write those tables, and then compact them with those of earlier flushes.
 func compactingAtStart(t *testing.T) *vfs.MemFS {
 	fs := crashedWithTables(t)
 	s, _ := mustOpen(t, config(fs, "data"))
 	defer s.Close()
-	for _, name := range tableNames {
-		fill(s, name, core.Position{Term: 1, Index: 8})
+	for flushes := 1; flushes < flushesPerMerge; flushes++ {
+		if flushes > 1 {
+			s.Check(s.db.Flush())
+		}
+		for _, name := range tableNames {
+			fill(s, name, core.Position{Term: 1, Index: 8})
+		}
 	}
 	return afterPowerCut(fs)
 }
