@@ -30,17 +30,23 @@ const (
 	// retries would do no harm.
 	swampedCrowd   = 200
 	swampedLingers = 3 * time.Second
+	// In a rush it needs no crowd once it has been starved for longRush in all. However few the members, each has many
+	// seats. If they began their watches again, and spares were called, it would be kept from the shares that are due.
+	longRush = time.Second
 )
 
 // A Meter is safe for concurrent use. It reads zero until it is run.
 type Meter struct {
 	// Crowd counts the goroutines and requests that are waiting for a processor.
-	// Without it the process is never swamped.
 	Crowd func() int
+	// Rush, if set, reports whether many shares are due.
+	Rush func() bool
 
 	average atomic.Int64
 	// lingering is how many more samples the process counts as swamped for.
 	lingering atomic.Int64
+	// starvedFor adds up this rush's time. It never runs down, since each pause in being swamped sets all that members have put off going.
+	starvedFor time.Duration
 }
 
 // Lag returns the recent average wait.
@@ -61,10 +67,15 @@ func (m *Meter) Run(ctx context.Context) {
 	})
 }
 
-// Note takes one sample of the wait.
+// Note takes one sample of the wait. It is for one goroutine at a time.
 func (m *Meter) Note(wait time.Duration) {
 	m.average.Add(int64(min(wait, longest)-m.Lag()) / smoothing)
-	if m.Starved() && m.Crowd != nil && m.Crowd() >= swampedCrowd {
+	if m.Rush == nil || !m.Rush() {
+		m.starvedFor = 0
+	} else if m.Starved() {
+		m.starvedFor += interval + min(wait, longest)
+	}
+	if m.Starved() && (m.starvedFor >= longRush || (m.Crowd != nil && m.Crowd() >= swampedCrowd)) {
 		m.NoteSwamped()
 	} else if m.Swamped() {
 		m.lingering.Add(-1)

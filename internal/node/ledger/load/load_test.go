@@ -54,3 +54,29 @@ func TestItTakesBothLagAndACrowdToSwamp(t *testing.T) {
 		}
 	}
 }
+
+func TestALongRushSwampsAStarvedReplicaThatHasFewCallers(t *testing.T) {
+	const lag = 80 * time.Millisecond // so a sample takes a tenth of a second
+	for _, test := range []struct {
+		name          string
+		samples       int
+		rush, swamped bool
+	}{{"a brief rush", 8, true, false}, {"a long rush", 20, true, true}, {"no rush", 100, false, false}} {
+		m := Meter{Crowd: func() int { return 10 }, Rush: func() bool { return test.rush }}
+		for range test.samples {
+			m.Note(lag)
+		}
+		if m.Swamped() != test.swamped {
+			t.Errorf("%s: swamped is %v", test.name, m.Swamped())
+		}
+		for range 2 * swampedLingers / interval {
+			m.Note(0)
+		}
+		if m.Swamped() {
+			t.Errorf("%s: it is still swamped, with processors to spare", test.name)
+		}
+		if m.Note(2 * lag); m.Swamped() != test.swamped {
+			t.Errorf("%s: when it is starved again, swamped is %v", test.name, m.Swamped())
+		}
+	}
+}
