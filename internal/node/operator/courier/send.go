@@ -121,12 +121,8 @@ func (s *sending) carry(ctx context.Context, shard *boxclient.Shard) {
 	// While an honest box is at work on the piece, the replicas could only add to its load. If every member
 	// turned to them once the queue was a few seconds long, that would never get shorter.
 	last := s.halfway()
-	for began, wait := time.Now(), s.patience(s.Errand); wait > 0 && sleep.For(carrying, wait) == nil; {
-		wait = time.Until(*assured.Load())
-		if s.settled.Load() && s.ledger.Pool.Swamped() { // its news is most likely only late
-			wait = s.ledger.Pool.Allow(longestPatience) - time.Since(began)
-		}
-		wait = min(wait, time.Until(last), longestPatience)
+	for wait := s.patience(s.Errand); wait > 0 && sleep.For(carrying, wait) == nil; {
+		wait = min(time.Until(*assured.Load()), time.Until(last), longestPatience)
 	}
 }
 
