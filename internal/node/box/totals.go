@@ -44,6 +44,8 @@ type totals struct {
 	// recall is set while polls wait in the line.
 	recall   *time.Timer
 	recallAt time.Time
+	// stirred is when the log last moved, or a look came late.
+	stirred time.Time
 }
 
 func newTotals(life context.Context, o *opening) *totals {
@@ -55,7 +57,7 @@ func newTotals(life context.Context, o *opening) *totals {
 }
 
 func (o *opening) firstPlaces(roundTrip time.Duration) int {
-	return cmp.Or(o.tunables.Decrypting, line.Places(runtime.NumCPU(), roundTrip))
+	return cmp.Or(o.tunables.Decrypting, line.Places(runtime.GOMAXPROCS(0), roundTrip))
 }
 
 // note is told of polls that have new rows, new ciphertexts or a new stage.
@@ -91,6 +93,7 @@ func (all *totals) noteLog(leaves []*evidence.Leaf) {
 	defer all.mu.Unlock()
 	isShare := func(piece *api.Worked_Piece) bool { return piece.Kind == api.Worked_KIND_SHARE }
 	for _, leaf := range leaves {
+		all.stirred = time.Now()
 		switch kind := leaf.Kind.(type) {
 		case *api.Event_Sealed:
 			all.line.NoteSeal(leaf.Job)
@@ -113,10 +116,16 @@ func (all *totals) heldUp() bool {
 func (all *totals) call() {
 	now := all.o.ledger.Now() // as the deadlines are
 	swamped := all.o.ledger.Pool.Swamped()
-	if all.waiting.Load() && (swamped || all.heldUp()) {
-		all.line.NoteHoldUp(now)
+	late := all.recall != nil && time.Since(all.recallAt) >= lateLook
+	if late {
+		all.stirred = time.Now()
 	}
-	all.line.NoteLoad(now, swamped || (all.recall != nil && time.Since(all.recallAt) >= lateLook))
+	if all.waiting.Load() && (swamped || all.heldUp()) {
+		if all.line.NoteHoldUp(now); time.Since(all.stirred) >= longWait {
+			all.line.NoteOutage(now)
+		}
+	}
+	all.line.NoteLoad(now, swamped || late)
 	called, wake := all.line.Call(now, swamped)
 	all.waiting.Store(!wake.IsZero())
 	for _, job := range called {

@@ -19,8 +19,10 @@ const (
 // stillness has when each reason to wait was last seen in this rush.
 type stillness struct {
 	// since is when the first poll was called, or one last ended, or those inside were last found stuck.
-	since                time.Time
-	busy, shares, heldUp time.Time
+	since                        time.Time
+	busy, shares, heldUp, outage time.Time
+	// lull is when shares last came again after a pause.
+	lull time.Time
 	// found says that polls have been found stuck.
 	found bool
 }
@@ -29,8 +31,28 @@ func (s *stillness) lasted(now time.Time, but ...time.Time) time.Duration {
 	return now.Sub(slices.MaxFunc(append(but, s.since), time.Time.Compare))
 }
 
+func (s *stillness) isBusy(now time.Time) bool { return now.Sub(s.busy) < calm }
+
+// isAtWork reports whether the polls inside are getting their shares, however slowly. Members
+// that have processors to spare give theirs together, and then nothing comes until the spares are called.
+func (s *stillness) isAtWork(now time.Time) bool {
+	if s.isBusy(now) {
+		return now.Sub(s.shares) < hush || now.Sub(s.heldUp) < calm
+	}
+	return now.Sub(s.shares) < calm && !s.lull.After(s.since)
+}
+
+// NoteOutage is told that the ledger has stood still for a while, and not for want of this machine's processors.
+func (l *Line) NoteOutage(now time.Time) { l.stillness.outage = now }
+
 // NoteShares is told when the log takes some share of this shard's.
-func (l *Line) NoteShares(now time.Time) { l.stillness.shares = now }
+func (l *Line) NoteShares(now time.Time) {
+	s := &l.stillness
+	if s.shares.After(s.since) && now.Sub(s.shares) >= calm {
+		s.lull = now
+	}
+	s.shares = now
+}
 
 // NoteHoldUp is told, before [Line.NoteLoad], that the polls inside are waiting for the ledger or the boxes, as in an election.
 func (l *Line) NoteHoldUp(now time.Time) { l.stillness.heldUp = now }
@@ -56,10 +78,11 @@ func (l *Line) NoteLoad(now time.Time, busy bool) {
 	}
 	switch {
 	case len(l.inside) < int(l.places):
-	case s.lasted(now, s.heldUp, s.busy) >= brisk, s.lasted(now, s.heldUp, s.shares) >= hush && !s.found:
+	case s.lasted(now, s.heldUp, s.busy) >= brisk && !s.isAtWork(now), s.lasted(now, s.heldUp, s.shares) >= hush && !s.found:
 		clear(l.inside)
 		l.places, s.since, s.found = min(max(stuckGrowth*l.places, leastPlaces), stuckGrowth*mostPlaces), now, true
-	case s.lasted(now, s.busy) >= calm:
+		l.starved, l.proved = false, false
+	case s.lasted(now, s.busy, s.shares) >= calm && !l.starved:
 		l.places = max(l.places, leastPlaces)
 	}
 }

@@ -1,0 +1,136 @@
+package line
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// A shard is a model of what a line feeds. Its polls share processors, and then have a way to go that takes none.
+type shard struct {
+	first, polls int
+	// perSecond is what the processors can end. A poll that has been inside for over 3 s costs thrice as much.
+	perSecond float64
+	way       func(id uint64, at time.Duration) time.Duration
+	busy      bool
+	// Nothing moves for 2 s from election, if that is set.
+	election time.Duration
+}
+
+func always(way time.Duration) func(uint64, time.Duration) time.Duration {
+	return func(uint64, time.Duration) time.Duration { return way }
+}
+
+// play returns the polls that end within a minute, in order, and when the last of them did.
+func (s shard) play() (ended []uint64, last time.Duration) {
+	const tick = 10 * time.Millisecond
+	type work struct {
+		id          uint64
+		called, way time.Duration
+		left        float64
+	}
+	l, under := lineOf(s.first, s.polls), []*work{}
+	for at := time.Duration(0); at < time.Minute && len(ended) < s.polls; at += tick {
+		now, still := noon.Add(at), s.election > 0 && s.election <= at && at < s.election+2*time.Second
+		if still && at >= s.election+time.Second {
+			l.NoteHoldUp(now)
+			l.NoteOutage(now)
+		}
+		l.NoteLoad(now, s.busy)
+		called, _ := l.Call(now, false)
+		for _, id := range called {
+			under = append(under, &work{id, at, s.way(id, at), 0.5 + float64(id*7%11)/10})
+		}
+		if still {
+			continue
+		}
+		working := slices.DeleteFunc(slices.Clone(under), func(w *work) bool { return w.left <= 0 })
+		if len(working) > 0 {
+			l.NoteShares(now)
+		}
+		for _, w := range working {
+			part := s.perSecond * tick.Seconds() / float64(len(working))
+			if at-w.called > 3*time.Second {
+				part /= 3
+			}
+			w.left -= part
+		}
+		under = slices.DeleteFunc(under, func(w *work) bool {
+			if w.left <= 0 {
+				w.way -= tick
+			}
+			if w.way >= 0 {
+				return false
+			}
+			l.End(w.id, now)
+			ended, last = append(ended, w.id), at
+			return true
+		})
+	}
+	return ended, last
+}
+
+// from is a way that changes after 2 s. Members are at different distances.
+func from(before, after time.Duration) func(uint64, time.Duration) time.Duration {
+	return func(id uint64, at time.Duration) time.Duration {
+		farther := time.Duration(id*7%13) * 20 * time.Millisecond
+		if at > 2*time.Second {
+			return after + farther
+		}
+		return before + farther
+	}
+}
+
+const near, far = 50 * time.Millisecond, 900 * time.Millisecond
+
+func TestProcessorsThatAreFarTooFewEndPollsInOrderAtNearlyTheirRate(t *testing.T) {
+	for name, s := range map[string]shard{
+		"half":                {first: 40, polls: 1200, perSecond: 10, way: always(near), busy: true},
+		"half, far apart":     {first: 128, polls: 3600, perSecond: 30, way: always(far), busy: true},
+		"a tenth":             {first: 16, polls: 2400, perSecond: 4, way: always(near), busy: true},
+		"only at the members": {first: 32, polls: 1200, perSecond: 10, way: always(near)},
+	} {
+		ended, _ := s.play()
+		if most := s.perSecond * time.Minute.Seconds(); float64(len(ended)) < 0.8*most {
+			t.Errorf("%s: %d polls ended, of a possible %v", name, len(ended), most)
+		} else if last := slices.Max(ended); last > uint64(len(ended)+s.first) {
+			t.Errorf("%s: poll %d is among the %d that ended", name, last, len(ended))
+		}
+	}
+}
+
+// Fewer places would not quicken these, though the box is busy.
+func TestPollsThatAwaitASpareOrADiskDoNotNarrowTheLine(t *testing.T) {
+	for name, s := range map[string]shard{
+		"a spare":            {first: 32, polls: 300, way: always(3200 * time.Millisecond)},
+		"a disk":             {first: 128, polls: 1500, way: always(2100 * time.Millisecond)},
+		"a disk, from later": {first: 128, polls: 1500, way: from(near, 2100*time.Millisecond)},
+		"very slow disks":    {first: 128, polls: 600, way: always(6 * time.Second)},
+	} {
+		s.perSecond, s.busy = 200, true
+		if ended, last := s.play(); len(ended) < s.polls || last > 45*time.Second {
+			t.Errorf("%s: %d of %d polls ended, the last after %v", name, len(ended), s.polls, last)
+		}
+	}
+}
+
+// One of eight shards, with boxes of four cores 80 ms apart. At 250 a second it would take 10 s.
+func TestAFarShardKeepsUpItsRateThroughFaults(t *testing.T) {
+	const deadBox = 1300 * time.Millisecond
+	for name, test := range map[string]struct {
+		shard
+		within time.Duration
+	}{
+		"none":                       {shard{way: from(far, far)}, 9 * time.Second},
+		"an election at once":        {shard{way: from(far, far), election: far / 2}, 12 * time.Second},
+		"an election later":          {shard{way: from(far, far), election: 3 * time.Second}, 11 * time.Second},
+		"a box dies":                 {shard{way: from(700*time.Millisecond, deadBox)}, 10 * time.Second},
+		"both, on busy boxes":        {shard{way: from(700*time.Millisecond, deadBox), election: time.Second, busy: true}, 14 * time.Second},
+		"every poll then takes long": {shard{way: from(far, 2100*time.Millisecond)}, 16 * time.Second},
+	} {
+		test.first, test.polls, test.perSecond = Places(4, 80*time.Millisecond), 2500, 400
+		if ended, last := test.play(); len(ended) < test.polls || last > test.within {
+			t.Errorf("%s: %d polls ended, the last after %v", name, len(ended), last)
+		}
+	}
+}
