@@ -146,9 +146,7 @@ func TestAMemberThatReachesOnlyTheLedgerWaitsForTheBoxesOnce(t *testing.T) {
 	t.Parallel()
 	play(t, 1, func(r *rig) {
 		for _, member := range r.Operators {
-			for _, box := range r.Boxes {
-				member.Host.Shun(box.Host)
-			}
+			member.Host.Shun(r.Boxes[0].Host, r.Boxes[1].Host, r.Boxes[2].Host)
 		}
 		r.poll()
 		for range 2 {
