@@ -999,3 +999,4 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Gateways that fell half a minute behind never caught up](repeated-stubs-end-their-own-answers.md)
 - [A pass that was refused long before the close left a false warning](refused-pass-left-a-warning.md)
 - [Members' copies through the replicas crowded out the work](copies-through-the-replicas-crowd-out-the-work.md)
+- [Polls failed in bulk on too few processors](polls-fail-in-bulk-on-too-few-processors.md)
