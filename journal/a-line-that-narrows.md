@@ -50,10 +50,11 @@ Polls of 6 of 11 at the toy profile, with 60 operators, four replicas and one sh
 |---|--:|--:|--:|
 | Before | 143, 135 | 61 | 0 |
 | After | 288 | 307, 239 | |
+| After, with the boxes also proving totals to members | 234 | 179 | 34 |
 | Earlier forms: only the line and the [ration of copies](bugs/copies-through-the-replicas-crowd-out-the-work.md) | 251, 195 | | 45, 0 |
 | Earlier forms: also swamped, from the first moment of being starved | 374 | 371 | 40 |
 
-When 300 polls closed evenly over 15 s, the core was full, and all ended in 18 s: 16.7 a second, or 333 in the window. So with under half of the processors that they need, polls now end at 72 to 92% of that rate. Those that failed named nobody.
+When 300 polls closed evenly over 15 s, the core was full, and all ended in 18 s: 16.7 a second, or 333 in the window. So with under half of the processors that they need, polls now end at 72 to 92% of that rate, and in the one run with the boxes' proofs at 54%, whose unloaded rate was not measured. The aim was 80%. The "before" is an older build, so other changes' savings are in the gain too. Those that failed named nobody.
 
 With the round trip at 80 ms, the leader killed, and 600 polls on replicas that had a part of a core each, old and new side by side took 12.5 and 13.2 s, once. The replicas were the limit there. No real run was large enough for the line to be.
 

@@ -19,5 +19,5 @@
 
 - **With ten seconds or less left at the seal,** polls do not wait in the line, since stuck ones could keep them past their deadline. `TestBugPollsSealedTogetherAllMissIfProcessorsFallShort` shows that. Ties by poll number cannot mend it, since its members have no operators to queue at.
 - **The line learns only from polls that end.** Boxes that saw twelve cores began with 96 places. When all nodes then had one core, that first round took most of a 20 s window, and 79 of 2,000 polls completed. To begin with fewer places when the seals reach a box late was not tried: far shards would begin so too.
-- **With a tenth of the processors** it is not met on real processes. Of 3,700 polls on one core none completed. Operators took over half of it, mostly by the count of shares still being prepared, and the ledger lost its leader.
+- **With a tenth of the processors** it is not met on real processes. Of 3,700 polls on one core none completed. Operators took over half of it, and were still preparing thousands of shares, and the ledger lost its leader. That build still said only now and then that it was swamped, and the run was not repeated.
 - **Members can still be named.** In one run, on three tenths of a core and before the replicas said that they were swamped, five polls that had their totals early named live members. No later run showed it.
