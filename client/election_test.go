@@ -125,7 +125,7 @@ func TestAnElectionOfSeveralContests(t *testing.T) {
 	for i, result := range results {
 		got += fmt.Sprint(contests[i].Voted, "/", contests[i].Voters, result.Questions[0].Totals, result.Decisions[0].Winners, len(result.Moves), " ")
 	}
-	if got != "9/9 [1 8] [b] 2 3/4 [2 1] [a] 2 6/6 [6 0] [a] 2 " {
+	if got != "9/9 [1 8] [b] 2 3/3 [2 1] [a] 2 6/6 [6 0] [a] 2 " {
 		t.Errorf("the turnouts, totals, winners and moves are %s", got)
 	}
 }

@@ -19,5 +19,5 @@ A poll's record proves its edition, as before. So a client can demand of a poll 
 |---|---|
 | `TestEdition5`, and the shards' wait for edition 5 | Their networks go on to edition 6 by themselves, so they ask for 5 or later |
 | The outside check's `rolling` | It now wants the log to end in edition 6 |
-| `TestChangesOfTheRollKeepEachContestRight` | It had the sizes that never fell. It now wants the true ones |
+| `TestChangesOfTheRollKeepEachContestRight`, `TestAnElectionOfSeveralContests`, and the seeded elections' model | They had the sizes that never fell, and now want the true ones |
 | The expected failure of a link in another group | It wanted the link refused, which no program can do. Its successor wants the second ballot refused |

@@ -55,7 +55,7 @@ type contest struct {
 	ended, cancelled bool
 	online, paper    tally
 	counted          map[int]bool
-	// everHad are all who could vote in it at some time, and atOnce the most at any one.
+	// everHad are all who could vote in it at some time, and atOnce the most at any one. Neither has those who were moved out.
 	everHad map[int]bool
 	atOnce  int
 	// heaviest is the most that the whole roll has weighed while it was open.
@@ -93,10 +93,15 @@ func (m *model) launch(seats []seat) {
 }
 
 func (m *model) setRoll(members []member) {
+	before := m.members
 	m.members = members
 	for _, place := range m.open() {
 		c, voters, weight := m.contests[place], 0, uint64(0)
 		for who, member := range members {
+			if c.everHad[who] && c.weightOf(before[who]) > 0 && member.present && c.weightOf(member) == 0 {
+				delete(c.everHad, who)
+				c.atOnce--
+			}
 			c.hasShares = c.hasShares || c.weightOf(member) > 1
 			if weight += (seat{weighted: true}).weightOf(member); c.weightOf(member) > 0 {
 				c.everHad[who], voters = true, voters+1
@@ -176,7 +181,7 @@ type outcome struct {
 // compare takes any size from the most voters that a contest has had at once to all that it has had. Those differ only if some left and others came.
 func (c *contest) compare(got outcome) error {
 	want := c.online.plus(c.paper)
-	if least := max(c.atOnce, want.Ballots); got.tally != want || got.Voters < least || got.Voters > len(c.everHad) {
+	if least := max(c.atOnce, want.Ballots); got.tally != want || got.Voters < least || got.Voters > max(len(c.everHad), 1) {
 		return fmt.Errorf("%q has %+v of %d voters; want %+v of %d to %d", c.title, got.tally, got.Voters, want, least, len(c.everHad))
 	}
 	return nil
