@@ -47,12 +47,22 @@ The gateways shared one core, and the other nodes two, on a machine that others 
 
 In the first case, a build whose pauses lasted as long as the stubs' lag took 55 s too: that line ends suddenly, once the rest of it is moot, and the gateways then idled.
 
+The finished build was also run on the two gateways, whose best in a ramp was 1,300 a second:
+
+| 30,000 voters | The last receipt | The worst ten seconds, until nine tenths had receipts |
+|---|--:|--:|
+| In 6 s, far from the close | 45 s | 680 |
+| In 2 s, just before the close | 38 s | 690 |
+
+So about half of the best rate is kept at worst, and 50 to 65% overall. **With twelve busy loops beside the twelve gateways, the first crowd still lost 11,000 voters.** Stores then took many seconds. Its control was not run.
+After a restart, two gateways gave 35,000 receipts in 100 polls within about 2 s of their control's 37.
+
 ## Cost, and what is left
 
 - A stub waits longer than it did, since ballots have most of the time. So do its ticket, and the seals of other polls, for up to V.
-- Each byte is copied once more. The sorter was 4% of an overloaded gateway's time.
+- Each byte is copied once more. The sorter takes 4 to 8% of a gateway's time, with the reading that it took over. At 1,000 ballots a second, two runs had 0.46 and 0.59 ms a ballot, and two without it 0.57 and 0.61, so any cost is lost in this machine's noise. A third fell to a quarter of that rate, with idle keepers, while the machine's disk was congested.
 - **Only plain HTTP/2 is sorted.** Behind nginx, which speaks HTTP/1.1, requests are still read in order. With its own TLS a gateway has the lobby, where a voter's first stub waits behind uploads, but a connection that many share is not sorted.
-- 80% of the best rate at a close is out of reach: near a close every voter has two stubs served, at 0.2 ms each, beside 0.55 for the ballot.
+- 80% of the best rate at a close is out of this design's reach: near a close every voter has two stubs served, at 0.2 ms each, beside 0.55 for the ballot.
 
 ## What else gateways did to `nation`
 

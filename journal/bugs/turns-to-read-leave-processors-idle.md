@@ -14,3 +14,5 @@ In a loop of 112 readers with 20 µs of work each, on five crowded cores, turns 
 Its gain on many machines was not measured alone, and it does not cure [a lag that feeds itself](lag-feeds-itself.md). In that later collapse a gateway used 3.7 cores, and its machine was 70% busy, against 2.3 and under half here.
 
 **Test.** `go test ./internal/net/limit -run AMomentsCrowd`.
+
+**Later.** A third of the processors could still idle, when handlers outlasted the last reader. [A request that ends now has turns given](../stubs-wait-aside.md#what-else-gateways-did-to-nation), which `TestARequestThatEndsAmongIdleProcessorsHasTurnsGiven` shows.
