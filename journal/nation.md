@@ -249,3 +249,7 @@ With one down the other three took 4,700, at 52 to 58% busy, while voters were t
 | Voters who have a ticket do not hurry while two gateways still answer | That is most of the stubs. It was [rejected once](review-of-crowds.md), since faulty gateways can feign a crowd |
 | A gateway that is behind keeps a share of its time for ballots | Each ballot ends a voter's stubs at every gateway |
 | A restarted gateway reads a poll's counted voters once | It would not ask three replicas about each |
+
+## Version 4.1
+
+**The question, written before the cluster.** Windows now go by the path's delay, a restarted gateway reads its voters once, and uploads pass a backlog of stubs. Does the whole pass, and do its windows or its replicas set the pace? Half of it did not predict the whole before, so the machines are as when it failed.
