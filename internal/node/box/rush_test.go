@@ -94,3 +94,25 @@ func TestARushCallsTheSparesThatItNeeds(t *testing.T) {
 		}
 	})
 }
+
+// The box inside the leader was to bring the bytes of a third of the totals, and the leader had some of the others'.
+func TestALineOutlivesItsLeaderAndOneBox(t *testing.T) {
+	const polls = 12
+	config := onePlace
+	config.RoundTrip = 20 * time.Millisecond
+	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
+		closes := time.Now().Add(time.Minute)
+		var all []*bubble.Poll
+		for i := range polls {
+			all = append(all, n.Request(n.Spec(time.Until(closes))))
+			must(all[i].Vote(1, voting.Answer{i % 3}))
+		}
+		n.AwaitStage(all[1].ID, api.Stage_STAGE_DECRYPTING)
+		n.Replicas[must(n.Ledger.GetStatus(n.Context(), new(api.GetStatusRequest))).Leader-1].Kill()
+		for i, poll := range all {
+			if counts := poll.Result().Job.Final.Counts; len(counts) == 0 || counts[i%3] != 1 {
+				t.Errorf("poll %d has the counts %v", poll.ID, counts)
+			}
+		}
+	})
+}

@@ -2,6 +2,7 @@ package carrier
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -148,6 +149,29 @@ func TestWhilePollsAreInLineOneCommandEndsAPoll(t *testing.T) {
 			commands, _ := r.sent()
 			if job, _ := r.Poll(id); !slices.Equal(sizes(commands), test.commands) || (job == nil) != (test.delay >= 0) {
 				t.Errorf("%s: the commands had %v pieces, and the poll is %v", name, sizes(commands), job.GetStage())
+			}
+		})
+	}
+}
+
+func TestWhilePollsAreInLineASlowLedgerGetsFewerCommands(t *testing.T) {
+	const polls, apart = 100, 30 * time.Millisecond
+	for slowness, spacing := range map[time.Duration]time.Duration{0: gatherInLine, time.Second: 2 * gatherInLine} {
+		withRig(t, func(t *testing.T, r *rig) {
+			r.inLine.Store(true)
+			r.ledger = func(*api.SubmitWorkRequest, int) ([]api.Reason, error) {
+				time.Sleep(slowness)
+				return nil, nil
+			}
+			var closes sync.WaitGroup
+			for range polls {
+				id := r.open(decrypting, nil)
+				closes.Go(func() { r.shareAll(id, 0, 0) })
+				time.Sleep(apart)
+			}
+			closes.Wait()
+			if commands, _ := r.sent(); len(commands) > int(polls*apart/spacing)+3 {
+				t.Errorf("a ledger that takes %v got %d commands for %d polls", slowness, len(commands), polls)
 			}
 		})
 	}
