@@ -84,16 +84,8 @@ func TestATotalThatPassesOverTheLeaderLearnsOfTheNewOne(t *testing.T) {
 func TestTotalsInCompanyPassOverASlowLeaderOneReplicaAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		replicas := []*offeree{{hangs: true}, {}, {}}
-		var servers []hedge.Server
-		for i, replica := range replicas {
-			mux := http.NewServeMux()
-			mux.Handle(apiconnect.NewIntakeServiceHandler(replica))
-			mux.Handle(apiconnect.NewLedgerServiceHandler(ledByTheFirst{}))
-			servers = append(servers, hedge.Server{URL: fmt.Sprint("http://replica-", i), Client: &http.Client{Transport: inMemory{mux}}})
-		}
-		c := (&Client{direct: true}).connect(network, servers, time.Minute)
+		c := offererTo(replicas)
 		defer c.Close()
-		c.noteLeader(0)
 
 		ctx, cancel := context.WithTimeout(t.Context(), 3*longestTurn)
 		defer cancel()
@@ -115,16 +107,8 @@ func TestTotalsInCompanyPassOverASlowLeaderOneReplicaAtATime(t *testing.T) {
 func TestTotalsInCompanyStayWithTheLeaderWhileTheLogIsOnlyLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		replicas := []*offeree{{}, {}}
-		var servers []hedge.Server
-		for i, replica := range replicas {
-			mux := http.NewServeMux()
-			mux.Handle(apiconnect.NewIntakeServiceHandler(replica))
-			mux.Handle(apiconnect.NewLedgerServiceHandler(ledByTheFirst{}))
-			servers = append(servers, hedge.Server{URL: fmt.Sprint("http://replica-", i), Client: &http.Client{Transport: inMemory{mux}}})
-		}
-		c := (&Client{direct: true}).connect(network, servers, time.Minute)
+		c := offererTo(replicas)
 		defer c.Close()
-		c.noteLeader(0)
 
 		const late = 10 * time.Second
 		ctx, cancel := context.WithTimeout(t.Context(), 2*late)
@@ -143,6 +127,20 @@ func TestTotalsInCompanyStayWithTheLeaderWhileTheLogIsOnlyLate(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 	})
+}
+
+// offererTo returns a client which knows that the first replica leads.
+func offererTo(replicas []*offeree) *Client {
+	var servers []hedge.Server
+	for i, replica := range replicas {
+		mux := http.NewServeMux()
+		mux.Handle(apiconnect.NewIntakeServiceHandler(replica))
+		mux.Handle(apiconnect.NewLedgerServiceHandler(ledByTheFirst{}))
+		servers = append(servers, hedge.Server{URL: fmt.Sprint("http://replica-", i), Client: &http.Client{Transport: inMemory{mux}}})
+	}
+	c := (&Client{direct: true}).connect(network, servers, time.Minute)
+	c.noteLeader(0)
+	return c
 }
 
 type ledByTheFirst struct {
