@@ -61,7 +61,7 @@ func newLimits() *limits {
 		},
 		carriers:  &limit.Allowance{Name: "work from the shard's other boxes", Memory: limit.NewBudget(192*mib, 96*mib)},
 		observers: &limit.Allowance{Name: "work that gateways read for the public", Memory: limit.NewBudget(128*mib, 96*mib), Lane: limit.NewLane(own)},
-		listeners: &limit.Allowance{Name: "members who follow a close at this box", Memory: limit.NewBudget(256*mib, 32*mib), Rate: limit.NewRate(1024*mib, 64*mib)},
+		listeners: &limit.Allowance{Name: "members who follow a close at this box", Memory: limit.NewBudget(256*mib, 32*mib), Rate: limit.NewRate(1024*mib, 16*mib)},
 		undrawn:   semaphore.NewWeighted(1024),
 	}
 }

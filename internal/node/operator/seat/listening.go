@@ -76,7 +76,7 @@ func (s *Seat) nextListen() Kind {
 		return Listen
 	case !s.leftToBoxes():
 		return 0
-	case s.round.stage > api.Stage_STAGE_VOTING, s.isBehind() && s.reached(s.ear.dueAt):
+	case s.round.stage > api.Stage_STAGE_VOTING, s.isBehind() && (!s.isSpare() || s.reached(s.ear.dueAt)):
 		return Listen
 	case s.isSpare():
 		return 0
