@@ -45,7 +45,8 @@ func (s *Shard) FollowClose(ctx context.Context, f Following) (failure error) {
 		case <-ctx.Done():
 			return rpc.Refusal(ctx.Err())
 		case <-f.Overdue:
-			if len(asked) <= len(s.boxes)-s.quorum { // all of which may be liars
+			if len(asked) <= len(s.boxes)-s.quorum && len(unasked) > 0 { // all of which may be liars
+				go s.probeAwake(ctx, unasked[0])
 				askNext()
 			}
 		case <-latest.down:
@@ -74,6 +75,19 @@ func (s *Shard) FollowClose(ctx context.Context, f Following) (failure error) {
 		}
 	}
 	return failure
+}
+
+func (s *Shard) probeAwake(ctx context.Context, peer int) {
+	if _, err := s.Status(ctx, uint32(peer+1)); err == nil {
+		s.awakeAt.Store(new(time.Now()))
+	}
+}
+
+// IsOnlyLate reports whether a box that was asked for overdue news has lately answered a probe.
+func (s *Shard) IsOnlyLate() bool {
+	const lately = 3 * time.Second
+	at := s.awakeAt.Load()
+	return at != nil && time.Since(*at) < lately
 }
 
 // tellers orders the boxes. Any will do for an end, so that is asked of one to which there is a connection.

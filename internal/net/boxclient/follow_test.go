@@ -74,6 +74,7 @@ func TestACloseIsFollowedAtTheNextBoxOnlyIfTheFirstFails(t *testing.T) {
 					if box.asked = asked; !box.old {
 						mux.Handle(apiconnect.NewMemberServiceHandler(box, rpc.HandlerOptions()))
 					}
+					mux.Handle(apiconnect.NewBoxServiceHandler(new(carrier), rpc.HandlerOptions()))
 					key, identity, _ := ed25519.GenerateKey(nil)
 					g.Shards[0].Boxes = append(g.Shards[0].Boxes, genesis.Box{Key: genesis.Hex(key), Address: fmt.Sprintf("127.255.%d.1:7400", i)})
 					listener, _ := network.NewHost().Listen(g.Shards[0].Boxes[i].Address)
@@ -88,6 +89,12 @@ func TestACloseIsFollowedAtTheNextBoxOnlyIfTheFirstFails(t *testing.T) {
 				}()
 
 				began := time.Now()
+				late := time.AfterFunc(2*time.Second, func() {
+					if !shard.IsOnlyLate() {
+						t.Error("boxes that answer their probes are taken to be out of reach")
+					}
+				})
+				defer late.Stop()
 				err := shard.FollowClose(t.Context(), boxclient.Following{
 					Request: &api.FollowCloseRequest{Job: 1, WithTotal: true}, Overdue: overdue,
 					Hear: func(said *api.FollowCloseResponse) (bool, error) {

@@ -92,7 +92,7 @@ func TestBoxesProveARushToItsMembers(t *testing.T) {
 	config.Operator = func(_ *bubble.Node, c *operator.Config) { c.Ledgers = r.ledgers }
 	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
 		r.t, r.Network = t, n
-		first := time.Now().Add(3 * time.Minute)
+		first := time.Now().Add(4 * time.Minute)
 		closes := func(lot int) time.Time { return first.Add(time.Duration(lot) * apart) }
 		var lots [3][polls]*bubble.Poll
 		for lot := range lots {

@@ -17,8 +17,9 @@ func (c *Courier) FollowClose(ctx context.Context, job *api.Job, f boxclient.Fol
 }
 
 // Doubt passes a poll's boxes over until one of them answers. A member that has waited for them in vain has no time to do so again with its share.
+// If they are only late, a copy by way of a replica would be no sooner.
 func (c *Courier) Doubt(job *api.Job) {
-	if shard := c.shardOf(job); shard != nil {
+	if shard := c.shardOf(job); shard != nil && !shard.IsOnlyLate() {
 		c.doubt(shard, job)
 	}
 }
