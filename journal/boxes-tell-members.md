@@ -21,7 +21,45 @@ It applies only in a rush, from edition 6, to shards whose boxes run apart, and 
 | Paused, far behind, or silent on purpose | after about 2 s, from the next box | none |
 | Like all its shard, over 2.3 s late or out of reach | from a replica | one look-up for each member, once |
 
+In the last case the member also sends its share the rationed way at once, unless a box has answered a probe.
+
 A poll with under 10 s left for its shares, or with a reported loss, is told by the replica as before.
+
+## What it gains
+
+The rig has four replicas held to a part of a core, two shards and 100 operators, and plays two builds at once on the same cores. Polls are of 6 of 11. Cells are before → after, for one poll, from one pair each on a very busy host.
+
+| Pair | Leader, ms | Followers, ms | Of that, members' watches | Bytes to members, by a follower | Boxes, ms | Operators, ms |
+|---|--:|--:|--:|--:|--:|--:|
+| 400 polls, toy | 2.35 → 2.32 | 1.90 → 1.65 | 0.29 → 0.07 | 19,900 → 170 | 12.8 → 15.1 | 10.7 → 14.5 |
+| The same, 80 ms apart | 3.44 → 3.23 | 2.54 → 2.34 | | | 21.5 → 24.1 | 19.4 → 25.4 |
+| The same, with the leader killed and a follower slow | 3.16 → 2.63 | slow 1.84 → 1.62; other 2.63 → 2.28 | 0.27 → 0.05 | 22,600 → 1,100 | 19.0 → 19.4 | 18.2 → 19.0 |
+| 200 polls, standard, with boxes and operators starved | 7.17 → 7.06 | 5.16 → 5.39 | 0.60 → 0.35 | 60,500 → 1,800 | 43.0 → 45.8 | 73.6 → 78.6 |
+
+**A follower gains about an eighth, and the network as a whole pays more.** Boxes and operators together spend 1 to 9 ms more on a poll, to save the replicas under 1. That is right only because there can be any number of them, and every replica works for every poll. The closes were no shorter, since the replicas did not limit these runs.
+
+By a profile, an operator's part is 3 ms a poll for checking proofs, of which 2 are checkpoints' signatures, and 1 for the streams. The rest of its close is flat.
+
+The last pair shows no gain. Its shards ended some 15 polls a second each, and below about 40 the backlog's gauge takes every poll of a line for stuck. So the replicas called the spares, and those asked what was missing, as before.
+
+With every box 1.7 s further off, in simulated time, a rush's slowest poll took 19 s in place of 17.
+
+## What failed
+
+- **A hint for each member when the spares are called, after 2 s.** With everything late, the replicas sent a twentieth of the bytes in as many messages as before, and saved nothing: a message costs more than its bytes. Members also asked them for proofs three times a poll. Now hints share messages, and spares go by their own clocks.
+- **Starting the share's patience afresh** after the boxes had been silent. Members that were shut out just before the close took 6.7 s, which breaks the promise to those that are live for 5 s. They now take 3.7.
+- **Passing the boxes over whenever their news was late.** In the starved pair members sent the replicas about one more share in four polls, most likely for that reason. Now a probe tells late from unreachable. The pair was not run again.
+
+## What was left
+
+- **Hedging the wait as other calls are.** That probes every box that keeps a call waiting, which by count would be some 27,000 probes a second in `federation`. The replica's hint takes their place.
+- **One checkpoint for a message.** A box would need the tree's recent hashes. By count it would spare operators a third of their signatures, or under 1 ms a poll.
+- **A proof that a share is logged.** The end comes with the shares as a rule, and ends the member's sending.
+- **The hub.** Publishing costs a replica 0.035 ms a poll, and looking after spares 0.02.
+
+## Looks without proofs
+
+From 30 s after a close, or half of a shorter window, each operator looks at one of its waiting polls every 4 s. With 2,000 operators that is 500 proofs of four old leaves a second, just when a close is already slow. In a rush a look now asks for no proof, unless it finds news. No close in the rig lasts that long, so the gain is not measured.
 
 ## Why leaves under several checkpoints are safe
 
