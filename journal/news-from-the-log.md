@@ -36,7 +36,17 @@ A wait's result has the notes of two gateways that have read the poll's end. It 
 
 ## What it gained
 
-RESULTS
+Each pair ran at once on the same cores: 300 polls of 6 of 11 at the toy profile, with each replica held to half of a core. The nodes were the same, and only the observer differed. The machine was very busy.
+
+| CPU a poll, ms | Leader | Followers | Gateways | Boxes | Observer and lab | Last tally, s |
+|---|--:|--:|--:|--:|--:|--:|
+| First pair: whole records | 3.18 | 2.0, 2.4, 2.2 | 2.8 | 16.3 | 3.9 | 3.5 |
+| News | 2.55 | 2.1, 1.9, 2.2 | 2.5 | 15.6 | 3.5 | 3.1 |
+| Second pair: whole records | 2.41 | 1.9, 1.7, 1.7 | 2.3 | 13.5 | 3.2 | 3.2 |
+| News | 2.28 | 1.8, 2.1, 1.8 | 2.4 | 14.1 | 3.3 | 3.2 |
+
+So the leader gained 0.63 and 0.13 ms, and the other differences are within the noise. An earlier pair at the standard profile, beside the round's first build, gave 10.9 and 10.2 ms on a host that slowed both threefold.
+These runs have no dead gateway and few late polls, so the gain in look-ups was not measured.
 
 In simulated time at 80 ms, a lone poll's tally is checked 890 ms after its close either way. A test counts that the replicas give its observer no record from a second before the close.
 The commands, the console, callbacks and the Go library also watched all polls in order to await one. They now name it.
