@@ -57,6 +57,10 @@ With every box 1.7 s further off, in simulated time, a rush's slowest poll took 
 - **A proof that a share is logged.** The end comes with the shares as a rule, and ends the member's sending.
 - **The hub.** Publishing costs a replica 0.035 ms a poll, and looking after spares 0.02.
 
+## The bench at full size
+
+In a run of `federation` with this design, all watches took 2 to 7% of a replica's time, and the hub's publishing 2%. But the pass over some thousand benched polls, fifty times a second, took 2 to 5%. The pause between passes now grows with their number, from 20 ms at 200 polls to 200 ms at 2,000. By count that leaves a fifth of the cost. It has not been measured again.
+
 ## Looks without proofs
 
 From 30 s after a close, or half of a shorter window, each operator looks at one of its waiting polls every 4 s. With 2,000 operators that is 500 proofs of four old leaves a second, just when a close is already slow. In a rush a look now asks for no proof, unless it finds news. No close in the rig lasts that long, so the gain is not measured.
