@@ -91,7 +91,11 @@ func TestAFalseWordOfAnchors(t *testing.T) {
 			},
 		} {
 			for _, liars := range [][]genesis.Gateway{all, all[:1], all[1:]} {
-				c := altering(liars, "GetJob", func(r *api.GetJobResponse) { change(r.Job) }).client(t, u.Network)
+				c := altering(liars, "GetJob", func(r *api.GetJobResponse) {
+					if r.Job != nil { // which a reader that has the record is not sent again
+						change(r.Job)
+					}
+				}).client(t, u.Network)
 				waiting.Go(func() { wantResultOf(t, p)(await(u.Context(), c, p.ID)) })
 			}
 		}
