@@ -1,6 +1,8 @@
 package box
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/quorumglass/quorumglass/internal/node/box/carrier"
@@ -44,7 +46,7 @@ func (b *Box) collectors() []prometheus.Collector {
 	gauge := func(name, help string, value func() float64) prometheus.Collector {
 		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, value)
 	}
-	m := b.metrics
+	m, held := b.metrics, read(func(o *opening) int64 { return int64(o.totals.figures().Held) })
 	return append(append(m.work.Collectors(), m.carried.Collectors()...),
 		m.held, m.verified, m.refused, m.fetched, m.totals, m.failures, m.oldDamaged,
 		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: metricPrefix + "ballots_damaged_total", Help: "Stored ballots that have failed their checksums."},
@@ -62,6 +64,12 @@ func (b *Box) collectors() []prometheus.Collector {
 		gauge("disk_free_bytes", "Room left for its folder.", host.FreeGauge(b.cfg.Dir)),
 		gauge("live_bytes", "What is still needed of its segments.", read(func(o *opening) int64 { return o.store.Figures().LiveBytes })),
 		gauge("untaken_bytes", "Stored ballots that the ledger has not taken.", read(func(o *opening) int64 { return o.store.Figures().UntakenBytes })),
+		gauge("line_places", "Polls that may be between their total and their end at once.", read(func(o *opening) int64 { return int64(o.totals.figures().Places) })),
+		gauge("line_waiting", "Sealed polls that wait for a place.", read(func(o *opening) int64 { return int64(o.totals.figures().Waiting) })),
+		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: metricPrefix + "line_polls_total", Help: "Polls that have ended in their places."},
+			read(func(o *opening) int64 { return int64(o.totals.figures().Timed) })),
+		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: metricPrefix + "line_seconds_total", Help: "How long those polls had their places."},
+			func() float64 { return time.Duration(held()).Seconds() }),
 		gauge("work_cache_bytes", "Memory that holds epoch keys, summed dealings and totals.", read((*opening).cachedWorkBytes)),
 	)
 }

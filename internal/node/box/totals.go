@@ -145,7 +145,13 @@ func (all *totals) call() {
 func (all *totals) setDistance(roundTrip time.Duration) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	all.line.SetFirst(all.o.firstPlaces(roundTrip))
+	all.line.SetDistance(roundTrip, all.o.firstPlaces(roundTrip))
+}
+
+func (all *totals) figures() line.Figures {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return all.line.Figures()
 }
 
 func (all *totals) called(job uint64) bool {

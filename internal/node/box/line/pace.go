@@ -10,7 +10,7 @@ import (
 
 const (
 	// A poll has met a queue if it took a quarter and slack more than is usual. Within ample it may take half as long again, since
-	// machines that are three quarters busy add that much. Distance alone never takes brisk, at which members begin to send copies.
+	// machines that are three quarters busy add that much. At brisk, members begin to send copies.
 	slack, ample, brisk = 50 * time.Millisecond, 1500 * time.Millisecond, 2 * time.Second
 	// starvedPace is what a poll may take on processors that are far too few. No timer of a member's runs out in it.
 	starvedPace = time.Second
@@ -106,17 +106,37 @@ func (p *pace) endTrial(places float64) {
 	}
 }
 
-// adjust changes the places for one poll that has ended while others wait.
-func (p *pace) adjust(took, allowed time.Duration) {
-	p.starved = p.starved || (p.places <= p.floor() && took >= max(allowed, brisk, p.unqueued*3/2))
-	switch {
-	case p.starved: // after a round, the places are those that would have taken aim
-		aim := max(starvedPace, withRoom(p.unqueued))
-		change := min(float64(aim)/float64(took+1)-1, 1)
-		p.places = min(max(p.places+change, narrowest), mostPlaces)
-	case took < allowed:
-		p.places = min(p.places+1, mostPlaces)
-	default:
-		p.places = max(p.places-0.5, p.floor())
+// farPace is how long polls may take where the boxes are far apart. Batches, a poll's slowest member and a busy host
+// add to each round trip, so no poll's time there tells a short queue from none, and a line that waited for quick polls
+// would leave every machine idle. It is half as much again as such a poll takes, but leaves no more than brisk for the
+// part that members time, which begins some round trips after the call and ends some before the box hears of it.
+func farPace(roundTrip time.Duration) time.Duration {
+	const tripsInAll, tripsUntimed = 32, 8
+	return min(tripsInAll*roundTrip, brisk+tripsUntimed*roundTrip)
+}
+
+// toward is one poll's part of a change after which the places are those that would have taken aim. It is
+// in proportion to the rate at which polls end: so many a second, for so long each.
+func toward(aim, took time.Duration) float64 { return min(float64(aim)/float64(took+1)-1, 1) }
+
+// resume makes up for a round that an outage has cost a far line, if its polls then end as soon as a round would have.
+func (p *pace) resume(took, far time.Duration) {
+	if !p.starved && took < far && p.places < 2*p.first {
+		p.places++
 	}
+}
+
+// adjust changes the places for one poll that has ended while others wait.
+func (p *pace) adjust(took, allowed, far time.Duration) {
+	p.starved = p.starved || (p.places <= p.floor() && took >= max(allowed, brisk, far, p.unqueued*3/2))
+	change, least := -0.5, p.floor()
+	switch {
+	case p.starved:
+		change, least = toward(max(starvedPace, far, withRoom(p.unqueued)), took), narrowest
+	case far >= allowed:
+		change = toward(far, took)
+	case took < allowed:
+		change = 1
+	}
+	p.places = min(max(p.places+change, least), mostPlaces)
 }

@@ -15,6 +15,8 @@ type shard struct {
 	busy      bool
 	// Nothing moves for 2 s from election, if that is set.
 	election time.Duration
+	// roundTrip, if set, is told to the line, and settles its first places for four processors.
+	roundTrip time.Duration
 }
 
 func always(way time.Duration) func(uint64, time.Duration) time.Duration {
@@ -29,7 +31,11 @@ func (s shard) play() (ended []uint64, last time.Duration) {
 		called, way time.Duration
 		left        float64
 	}
+	if s.roundTrip > 0 {
+		s.first = Places(4, s.roundTrip)
+	}
 	l, under := lineOf(s.first, s.polls), []*work{}
+	l.SetDistance(s.roundTrip, s.first)
 	for at := time.Duration(0); at < time.Minute && len(ended) < s.polls; at += tick {
 		now, still := noon.Add(at), s.election > 0 && s.election <= at && at < s.election+2*time.Second
 		if still && at >= s.election+time.Second {
@@ -132,5 +138,38 @@ func TestAFarShardKeepsUpItsRateThroughFaults(t *testing.T) {
 		if ended, last := test.play(); len(ended) < test.polls || last > test.within {
 			t.Errorf("%s: %d polls ended, the last after %v", name, len(ended), last)
 		}
+	}
+}
+
+// As was measured 80 ms apart: batches and busy hosts make a poll take about 2 s, and one in four awaits a spare.
+func TestAFarLineIsWideThoughNoPollIsQuick(t *testing.T) {
+	way := func(id uint64, _ time.Duration) time.Duration {
+		if id%4 == 0 {
+			return 3500 * time.Millisecond
+		}
+		return 1500*time.Millisecond + time.Duration(id*7%13)*50*time.Millisecond
+	}
+	far := shard{polls: 2500, perSecond: 400, way: way, busy: true, election: 2 * time.Second, roundTrip: 79 * time.Millisecond}
+	if ended, last := far.play(); len(ended) < far.polls || last > 18*time.Second {
+		t.Errorf("%d polls ended, the last after %v", len(ended), last)
+	}
+}
+
+// Polls that have been inside for 3 s cost thrice as much, so the line must narrow from its first places.
+func TestAFarLineNarrowsToWhatShortProcessorsCanEnd(t *testing.T) {
+	for perSecond, part := range map[float64]float64{30: 0.75, 60: 0.9, 120: 0.9} {
+		ended, _ := shard{polls: 8000, perSecond: perSecond, way: always(far), busy: true, roundTrip: 80 * time.Millisecond}.play()
+		if most := perSecond * time.Minute.Seconds(); float64(len(ended)) < part*most {
+			t.Errorf("%d polls ended, of a possible %v", len(ended), most)
+		}
+	}
+}
+
+func TestFiguresCountPlacesAndTheirTime(t *testing.T) {
+	l := lineOf(2, 5)
+	l.Call(noon, false)
+	l.End(1, noon.Add(time.Second))
+	if got, want := l.Figures(), (Figures{Places: 3, Waiting: 3, Timed: 1, Held: time.Second}); got != want {
+		t.Errorf("it has %+v, and not %+v", got, want)
 	}
 }
