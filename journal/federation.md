@@ -298,3 +298,36 @@ A slow follower also goes on serving its share of watches and reads, while the o
 
 8. **With the replicas relieved of members, observers and most of their rounds, what sets the pace of `federation`?** On one machine the operators and boxes fill the processors first, and nothing is 80 ms away.
    The cluster is as for the sixth run. A rehearsal of 30 polls on ten cores checks the scripts first.
+
+### The seventh run
+
+**It passed, in 32.1 s, and the replicas no longer set the pace.** It ran at f20543e8 on 480 cores, for 120 core-hours, with [totals in batches](batches-in-a-close.md), [boxes telling members](boxes-tell-members.md), [news from the log](news-from-the-log.md) and [cheaper storing](what-every-signer-does.md).
+All five faults landed, no poll failed, and 400 were audited. 114 voters were lost, all in the last 0.1 s, and none was owed a receipt. 3,074 results warned, and 2,967 of those had lost nobody. Profiles were taken during the close. Only the report was kept, and not the histories.
+
+| From the first close to the last tally | Seconds |
+|---|--:|
+| It took | 33.1 |
+| The limit | 1.7 |
+| The limit as built: the replicas' busy time, and the round trips | 10.3 |
+
+| Seconds from the close, or for a key from its request | Polls: half, 90%, last | Shards: half, last |
+|---|--:|--:|
+| Key | 2.0, 2.6, 5.4 | 4.3, 5.4 |
+| Seal | 0.02, 0.3, 4.0 | 3.5, 4.0 |
+| Total | 16.6, 26.7, 30.0 | 27.8, 30.0 |
+| Result | 18.6, 28.2, 31.9 | 30.7, 31.9 |
+| Checked tally | 19.6, 28.7, 32.1 | 31.1, 32.1 |
+
+| Share of their cores, until 90% of the tallies | Computing | Sending | On disk | Taken by the host | Waiting | Of that, while polls awaited a total; shares |
+|---|--:|--:|--:|--:|--:|--:|
+| Replicas, one of them dead for 20 s | 18 | 11 | 1 | 21 | 50 | 40; 7 |
+| Boxes | 14 | 15 | 0 | 9 | 62 | 51; 8 |
+| Operators | 17 | 12 | 1 | 14 | 56 | 46; 7 |
+| Gateways | 6 | 8 | 0 | 9 | 77 | 62; 11 |
+| Observers | 6 | 4 | 0 | 6 | 84 | 68; 11 |
+
+The replicas' hosts took 21% of their time, against 12% in the sixth run, which took 55 s. Yet the leader used only about three of its eight cores.
+
+**Everybody waited for the boxes' line.** About 1,000 to 1,800 polls were under way, and each held its place for about 2 s: batches had made the way longer, and 2 s is what the line took for a queue. So it stayed near its floor. The last tenth of the polls were last only by their turn.
+
+**Wrong guess:** that with cheaper replicas the line would widen by itself.
