@@ -15,7 +15,7 @@ import (
 const mostDoublings = 3
 
 // carry returns once each of some ballots is done with. It calls answered when the ledger has been heard on them.
-func (l *lane) carry(ballots []*Ballot, answered func()) {
+func (l *lane) carry(ballots []*Ballot, answered func(atLedger time.Duration)) {
 	ctx, cancel := untilDone(l.ctx, ballots)
 	defer cancel()
 	var kept *stored
@@ -44,7 +44,7 @@ func (l *lane) carry(ballots []*Ballot, answered func()) {
 		case api.ReasonOf(err) == api.Reason_REASON_EXPIRED:
 			kept = nil
 		case err == nil:
-			answered()
+			answered(time.Since(kept.signed))
 			if settling = l.weigh(kept.ballots, verdicts); settling {
 				pause = kept.Ledger.Pool.Allow(l.cfg.Resend)
 			}
@@ -58,12 +58,12 @@ func (l *lane) carry(ballots []*Ballot, answered func()) {
 }
 
 // carryHalves carries one half of some ballots, and the other once the ledger has been heard on those.
-func (l *lane) carryHalves(ballots []*Ballot, answered func()) {
+func (l *lane) carryHalves(ballots []*Ballot, answered func(atLedger time.Duration)) {
 	var second sync.WaitGroup
 	defer second.Wait()
 	next := sync.OnceFunc(func() { second.Go(func() { l.carry(ballots[len(ballots)/2:], answered) }) })
 	defer next()
-	l.carry(ballots[:len(ballots)/2], next)
+	l.carry(ballots[:len(ballots)/2], func(time.Duration) { next() })
 }
 
 // untilDone returns a context that ends when all of some ballots are done with.
@@ -83,7 +83,7 @@ func untilDone(ctx context.Context, ballots []*Ballot) (context.Context, context
 
 // storeOrSplit returns nil if it has seen the ballots to their end in some other way. A box signs for all of a
 // store or for none. So ballots to which different boxes object part ways, and one poll cannot hold up the rest.
-func (l *lane) storeOrSplit(ctx context.Context, ballots []*Ballot, answered func()) *stored {
+func (l *lane) storeOrSplit(ctx context.Context, ballots []*Ballot, answered func(atLedger time.Duration)) *stored {
 	var putBack func()
 	for began := time.Now(); ctx.Err() == nil; {
 		if ballots = unsettled(ballots); len(ballots) == 0 {
@@ -110,7 +110,7 @@ func (l *lane) storeOrSplit(ctx context.Context, ballots []*Ballot, answered fun
 		case overQuota && putBack == nil && l.aside.Load() < int64(l.cfg.Window):
 			putBack = l.setAside(ballots)
 			defer putBack()
-			answered()
+			answered(0)
 		}
 		sleep.For(ctx, l.cfg.Patience)
 	}
