@@ -149,3 +149,17 @@ func TestAWaitInTheLobbyHoldsASealAndLengthensNoPause(t *testing.T) {
 	s.until(4000).says(1, 0)
 	s.until(5010).says(0, 0)
 }
+
+// The gateway counts 3,000 voters a second in another shard, and none in the crowd's.
+func TestASlowShardsCrowdDoesNotComeBackAtTheOtherShardsPace(t *testing.T) {
+	const crowd, elsewhere = 6000, 2
+	s := usual(t).gather(crowd)
+	s.SetTerms(elsewhere, Terms{Shard: 1, ClosesMs: closeMs, Whole: true})
+	for serial := range uint32(6000) {
+		s.until(s.now + int64(serial%3/2)).stub(Voter{Poll: elsewhere, Serial: serial, Weight: 1})
+		s.Taken(elsewhere, serial, 0, false)
+	}
+	s.want(s.pause(ann, time.Hour)-s.now >= 8000, "they come back at about 500 a second")
+	s.want(s.pause(number(8), 10*time.Second)-s.now < 7000, "or sooner, if time is short")
+	s.want(s.pause(Voter{Poll: elsewhere, Serial: 1 << 20, Weight: 1}, time.Hour)-s.now < 1000, "a voter of the other shard waits for none of them")
+}
