@@ -2,7 +2,7 @@
 
 **The problem.** `nation` had never been run. It is 7.8 million ballots in 200 s, of which 10,000 a second go into one poll for a minute, while a gateway, a keeper and the leader die.
 It needs over 1,000 cores, and 316 core-hours were left. That is one whole run and a few small ones.
-**It has been run three times, and collapsed each time. [A half of it](#half) passes the checker, and misses the targets for receipts.**
+**It has been run four times, and failed each time. [A half of it](#half) passes the checker, and misses the targets for receipts.**
 
 ## The questions, written before each cluster
 
@@ -253,3 +253,46 @@ With one down the other three took 4,700, at 52 to 58% busy, while voters were t
 ## Version 4.1
 
 **The question, written before the cluster.** Windows now go by the path's delay, a restarted gateway reads its voters once, and uploads pass a backlog of stubs. Does the whole pass, and do its windows or its replicas set the pace? Half of it did not predict the whole before, so the machines are as when it failed.
+
+**It failed again, with about 6.80 of 7.70 million receipts.** It ran once, at af403696, on 1,504 cores for 251 core-hours. Some machines had no AVX-512.
+All 601 polls were sealed at their last moment, and completed. We stopped it at 260 s, so **the checker has not seen it.**
+
+| | |
+|---|---|
+| It took | over 230 s |
+| The limit | the 200 s in which the voters come. Before any backlog a ballot cost a gateway's machine 2.9 ms, so the 256 cores could take 1.7 times the peak |
+| Half, 90% and the last of the receipts that were wanted | 108 s; never; never |
+
+The voters' columns are from one of their 88 machines, and leave out those who never had an answer. Windows are the median gateway's, and are given as size and use.
+
+| Seconds | What began | Receipts a second | In the large poll | Others' median wait; p99 | Stubs answered a second | The large poll's window | A usual shard's |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 40 to 70 | 41,000 a second | 40,800 | 350 | 1.0; 4.3 | 9,000 | 160; 4 | 256; 50 |
+| 70 to 100 | 51,000, and a gateway down | 44,200 | 3,900 | 1.1; 25 | 56,000 | 145; 143 | 256; 60 |
+| 100 to 120 | a keeper down, whose replica led | 41,700 | 3,300 | 1.3; 50 | 97,000 | 132; 125 | 250; 70 |
+| 120 to 150 | it is back, and then 41,000 again | 38,600 | 3,200 | 3.1; 55 | 115,000 | 104; 96 | 190; 120 |
+| 150 to 166 | the next leader down | 34,400 | 2,900 | 6.9; 47 | 110,000 | 136; 104 | 140; 90 |
+| 166 to 180 | voters begin to hurry | 33,000 | 3,600 | 15; 53 | 148,000 | 134; 94 | 125; 75 |
+| 180 to 200 | | 18,100 | 2,400 | 34; 49 | 165,000 | 253; 56 | 210; 14 |
+| 200 to 230 | the close | 9,300 | 650 | | 160,000 | 294; 8 | 210; 9 |
+
+| Share of their cores, until 168 s, when 90% of the receipts that came had come | Computing | Sending | On disk | Taken by the host | Waiting |
+|---|--:|--:|--:|--:|--:|
+| Gateways | 30 | 24 | 0 | 7 | 39 |
+| Gateways, from 130 to 165 s | 44 | 31 | 0 | 6 | 19 |
+| Boxes | 17 | 16 | 1 | 8 | 58 |
+| Replicas | 25 | 15 | 1 | 4 | 55 |
+| Voters | 42 | 14 | 0 | 4 | 41 |
+
+**The replicas did not set the pace.** None was under 20% idle for long, and a bundle took 0.2 s there, or up to 0.75 in the ten seconds after a death or a return. Four things did, and each led to the next.
+
+1. **From 70 s, single slow boxes.** A store ends with the slowest of three boxes, and all four were asked in turn. One of the large poll's lost 26 to 43% of its time to its host, and its shard took 4,500 a second of the 10,000.
+   Another shard took 2,200 of its 3,300, with one box 52% stolen and the other three 70% idle. Until 120 s only such shards' windows were full.
+2. **From 80 s, their voters' stubs.** A pause went by the gateway's pace in all shards. So each gateway called back 2,800 voters a second, for a shard to which it could send 140. By 125 s that had filled the gateways.
+3. **From 125 s, the windows.** A full gateway's own checks, and an uneven ledger, took stores past their aim of 1 s. Every shard's window fell to about half, with the boxes over half idle. About 600,000 voters were waiting at 166 s.
+4. **From 166 s, turns among 704 connections.** Each waiting voter went on to six or more gateways. [Uploads pass stubs](stubs-wait-aside.md), but only on their own connection, and each connection had 64 reads in its turn.
+   An upload so waited about 2 s, the gateway counted as behind, and it gave room to one request in eight. By 185 s, 695 of one gateway's connections were no longer read at all, since the stubs had filled the 128 MiB for reading ahead.
+
+**The last were last** because they came in the last 30 s, or were of a slow shard. Four gateways lost 20 to 58% of their time to their hosts for long stretches, and four voters' machines had a p99 lateness of 14 to 28 s.
+
+**Wrong guess:** that the windows or the replicas would be the answer. The windows fell, but only after the gateways had filled.
