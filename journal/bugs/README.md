@@ -780,6 +780,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Review of the gateways' and the voters' clients' fixes in version 4.1](review-of-gateways-and-voters-clients.md)
 - [A review of pauses, dates and the drain](review-of-the-seal-under-overload.md)
 - [A review of the keyring's locks, parents fetched together, and replacing a party](review-of-the-keyring-and-replacements.md)
+- [A review of version 4.1's cheaper close](review-of-the-cheaper-close.md)
 - [A review of version 4.1's fixes to the replicas, the boxes and the reset](review-of-replicas-and-boxes.md)
 - [Second review: "in line", the naming of voters, and knocks](review-2-casting.md)
 - [Second review: the clients, the audits, the console and the pages](review-2-clients.md)
@@ -999,4 +1000,5 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Gateways that fell half a minute behind never caught up](repeated-stubs-end-their-own-answers.md)
 - [A pass that was refused long before the close left a false warning](refused-pass-left-a-warning.md)
 - [Members' copies through the replicas crowded out the work](copies-through-the-replicas-crowd-out-the-work.md)
+- [Rationed shares waited past their poll's deadline](rationed-shares-outwaited-their-poll.md)
 - [Polls failed in bulk on too few processors](polls-fail-in-bulk-on-too-few-processors.md)

@@ -20,8 +20,8 @@ func (c *Courier) isCrowded() bool { return c.ledger.Pool.Rush.Load() || c.ledge
 func (s *sending) ensure(ctx context.Context) (err error) {
 	report := func(worth) {}
 	if s.isCrowded() {
-		if report, err = s.ration.await(ctx, s.Errand); err != nil {
-			return rpc.Refusal(err)
+		if report = s.awaitRation(ctx); ctx.Err() != nil {
+			return rpc.Refusal(ctx.Err())
 		}
 	}
 	began := time.Now()
@@ -48,6 +48,19 @@ func (s *sending) ensure(ctx context.Context) (err error) {
 	}
 	report(inVain)
 	return rpc.Refusal(ctx.Err())
+}
+
+// awaitRation leaves the queue in good time if no box is at work on the piece. Those ahead of it may all be
+// in vain, as when their polls lack members, and their turns would then outlast its window.
+func (s *sending) awaitRation(ctx context.Context) (report func(worth)) {
+	ctx, leave := context.WithCancel(ctx)
+	defer leave()
+	defer time.AfterFunc(min(time.Until(s.halfway()), longestQueue), func() {
+		if s.settled.Load() || !s.held.Load() {
+			leave()
+		}
+	}).Stop()
+	return s.ration.await(ctx, s.Errand)
 }
 
 // isWanted is true unless a replica says otherwise. It asks for a later stage, so that

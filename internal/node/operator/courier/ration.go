@@ -17,6 +17,8 @@ import (
 const (
 	// The pause doubles with each detour in vain, up to longestPause. So the way is never shut.
 	firstPause, longestPause = longestPatience, 8 * longestPatience
+	// longestQueue, or half of its time if that is less, is the longest wait of a piece that no box is at work on.
+	longestQueue = time.Minute
 	// quickLook is more than Q replicas that keep up take to answer, one after another.
 	quickLook = time.Second
 	// mostAllowed bounds the copies that follow if the boxes become slow just after they were out of reach.
@@ -52,9 +54,9 @@ func newRation() *ration {
 	return &ration{turn: sched.New(1, func(int) {}), changed: make(chan struct{}, 1), pause: firstPause}
 }
 
-// await returns nil once a detour may go. Only the first call of report counts.
-func (r *ration) await(ctx context.Context, e Errand) (report func(worth), err error) {
-	err = r.turn.DoFor(ctx, sched.Urgent, e.Deadline, e.Job.Id, func() error {
+// await returns once a detour may go, or ctx has ended. Only the first call of report counts.
+func (r *ration) await(ctx context.Context, e Errand) (report func(worth)) {
+	r.turn.DoFor(ctx, sched.Urgent, e.Deadline, e.Job.Id, func() error {
 		for wait := r.take(); wait > 0; wait = r.take() {
 			select {
 			case <-time.After(wait):
@@ -66,7 +68,7 @@ func (r *ration) await(ctx context.Context, e Errand) (report func(worth), err e
 		return nil
 	})
 	var once sync.Once
-	return func(w worth) { once.Do(func() { r.note(w) }) }, err
+	return func(w worth) { once.Do(func() { r.note(w) }) }
 }
 
 // take lets a detour go, or else returns how long it must wait if nothing changes.

@@ -64,25 +64,28 @@ func TestBoxesThatAreLateInARushDrawFewCopies(t *testing.T) {
 	})
 }
 
+// withholdings are ways in which shares get no further than the boxes.
+var withholdings = map[string]func(*rig){
+	"said to be taken": func(r *rig) {
+		r.pose(&falseBox{carry: func(_ context.Context, s *connect.ServerStream[api.CarryResponse]) error {
+			return s.Send(&api.CarryResponse{Step: api.CarryResponse_STEP_TAKEN})
+		}})
+		for conn, address := range r.open.Range {
+			if to, _ := r.detours.Load(address); to != address {
+				conn.(net.Conn).Close()
+			}
+		}
+	},
+	"out of reach": func(r *rig) {
+		for _, member := range r.Operators {
+			member.Host.Shun(r.Boxes[0].Host, r.Boxes[1].Host, r.Boxes[2].Host)
+		}
+	},
+}
+
 // Each member has a share to give for every poll, and the promise is to members that are live for 5 s.
 func TestWorkThatIsWithheldInARushGetsThrough(t *testing.T) {
-	for name, fault := range map[string]func(*rig){
-		"said to be taken": func(r *rig) {
-			r.pose(&falseBox{carry: func(_ context.Context, s *connect.ServerStream[api.CarryResponse]) error {
-				return s.Send(&api.CarryResponse{Step: api.CarryResponse_STEP_TAKEN})
-			}})
-			for conn, address := range r.open.Range {
-				if to, _ := r.detours.Load(address); to != address {
-					conn.(net.Conn).Close()
-				}
-			}
-		},
-		"out of reach": func(r *rig) {
-			for _, member := range r.Operators {
-				member.Host.Shun(r.Boxes[0].Host, r.Boxes[1].Host, r.Boxes[2].Host)
-			}
-		},
-	} {
+	for name, fault := range withholdings {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			play(t, 1, func(r *rig) {
