@@ -87,7 +87,9 @@ type FollowCloseRequest struct {
 	// The index of the last milestone that the member has.
 	AfterLeaf uint64 `protobuf:"varint,2,opt,name=after_leaf,json=afterLeaf,proto3" json:"after_leaf,omitempty"`
 	// Attach the total to its milestone, unless the job has ended.
-	WithTotal     bool `protobuf:"varint,3,opt,name=with_total,json=withTotal,proto3" json:"with_total,omitempty"`
+	WithTotal bool `protobuf:"varint,3,opt,name=with_total,json=withTotal,proto3" json:"with_total,omitempty"`
+	// The member is a spare. Tell it of the total only if too few of those before it listen at this box, and otherwise only of the end.
+	StandBy       bool `protobuf:"varint,4,opt,name=stand_by,json=standBy,proto3" json:"stand_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -139,6 +141,13 @@ func (x *FollowCloseRequest) GetAfterLeaf() uint64 {
 func (x *FollowCloseRequest) GetWithTotal() bool {
 	if x != nil {
 		return x.WithTotal
+	}
+	return false
+}
+
+func (x *FollowCloseRequest) GetStandBy() bool {
+	if x != nil {
+		return x.StandBy
 	}
 	return false
 }
@@ -1294,13 +1303,14 @@ var File_quorumglass_v1_work_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_work_proto_rawDesc = "" +
 	"\n" +
-	"\x19quorumglass/v1/work.proto\x12\x0equorumglass.v1\x1a\x1bquorumglass/v1/intake.proto\x1a\x1bquorumglass/v1/ledger.proto\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x1bquorumglass/v1/writes.proto\"d\n" +
+	"\x19quorumglass/v1/work.proto\x12\x0equorumglass.v1\x1a\x1bquorumglass/v1/intake.proto\x1a\x1bquorumglass/v1/ledger.proto\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x1bquorumglass/v1/writes.proto\"\x7f\n" +
 	"\x12FollowCloseRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1d\n" +
 	"\n" +
 	"after_leaf\x18\x02 \x01(\x04R\tafterLeaf\x12\x1d\n" +
 	"\n" +
-	"with_total\x18\x03 \x01(\bR\twithTotal\"]\n" +
+	"with_total\x18\x03 \x01(\bR\twithTotal\x12\x19\n" +
+	"\bstand_by\x18\x04 \x01(\bR\astandBy\"]\n" +
 	"\x13FollowCloseResponse\x120\n" +
 	"\x06proofs\x18\x01 \x03(\v2\x18.quorumglass.v1.LogProofR\x06proofs\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\fR\x05total\"\xd2\x02\n" +

@@ -18,13 +18,22 @@ import (
 const totalPatience = time.Second
 
 func (s service) FollowClose(ctx context.Context, request *api.FollowCloseRequest, stream *connect.ServerStream[api.FollowCloseResponse]) error {
-	for after := request.AfterLeaf; ; {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var life context.Context // of the opening whose log the listener follows
+	listener, err := answer(s.box, func(o *opening) (*closing.Listener, error) {
+		life = o.totals.life
+		return o.closing.Listen(request.Job, callerOf(ctx).key, request.AfterLeaf, request.StandBy)
+	})
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	defer context.AfterFunc(life, cancel)() // or the wait would keep the folder open
+	for {
 		response := new(api.FollowCloseResponse)
 		news, err := answer(s.box, func(o *opening) (closing.News, error) {
-			ctx, cancel := context.WithCancel(ctx)
-			defer cancel()
-			defer context.AfterFunc(o.totals.life, cancel)() // or the wait would keep the folder open
-			news, err := o.closing.Await(ctx, request.Job, callerOf(ctx).key, after)
+			news, err := listener.Next(ctx)
 			if err == nil && request.WithTotal && !news.Ended {
 				ctx, cancel := context.WithTimeout(ctx, totalPatience)
 				defer cancel()
@@ -35,7 +44,7 @@ func (s service) FollowClose(ctx context.Context, request *api.FollowCloseReques
 		if err != nil {
 			return err
 		}
-		if response.Proofs, after = news.Proofs, news.Last; news.Ended {
+		if response.Proofs = news.Proofs; news.Ended {
 			rpc.EndQuietly(ctx)
 			return stream.Send(response)
 		}

@@ -5,6 +5,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -13,26 +14,34 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 )
 
-// maxListening leaves half of the calls that one connection can have under way to shares.
-const maxListening = 1000
+// These leave a quarter of the calls that one connection can have under way to shares.
+const maxListening, maxStanding = 1000, 500
+
+var errManyStanding = errors.New("this operator stands by for too many polls")
 
 func (d *driver) listen(ctx context.Context, task seat.Action) error {
-	if err := d.seats.listening.Acquire(ctx, 1); err != nil {
+	room := d.seats.listening
+	if task.StandBy {
+		if room = d.seats.standing; !room.TryAcquire(1) {
+			return errManyStanding
+		}
+	} else if err := room.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer d.seats.listening.Release(1)
+	defer room.Release(1)
 	job := task.Job
-	request := &api.FollowCloseRequest{Job: job.Id, AfterLeaf: job.Leaves[len(job.Leaves)-1], WithTotal: task.Stage == api.Stage_STAGE_DECRYPTING}
-	return d.seats.courier.FollowClose(ctx, job, boxclient.Following{Request: request, Overdue: d.overdue, Hear: d.hearBox})
+	request := &api.FollowCloseRequest{Job: job.Id, AfterLeaf: job.Leaves[len(job.Leaves)-1], WithTotal: task.Stage == api.Stage_STAGE_DECRYPTING, StandBy: task.StandBy}
+	hear := func(response *api.FollowCloseResponse) (bool, error) { return d.hearBox(response, task.StandBy) }
+	return d.seats.courier.FollowClose(ctx, job, boxclient.Following{Request: request, Overdue: d.overdue, Hear: hear})
 }
 
-func (d *driver) hearBox(response *api.FollowCloseResponse) (ended bool, err error) {
+func (d *driver) hearBox(response *api.FollowCloseResponse, stoodBy bool) (ended bool, err error) {
 	n := d.seats.node
 	record, err := n.readOn(d.proved(), response.Proofs)
 	if err != nil {
 		return false, err
 	}
-	d.step(d.worker.take(seat.News{Proved: record}, response.Total))
+	d.step(d.worker.take(seat.News{Proved: record, Wanted: stoodBy}, response.Total))
 	return record.Stage.Final(), nil
 }
 

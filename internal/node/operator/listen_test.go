@@ -133,3 +133,35 @@ func TestBoxesProveARushToItsMembers(t *testing.T) {
 		}
 	})
 }
+
+// Three operators of eight die after the keys are made. In some polls they are among the first six, and so more than the eager spares make up for.
+func TestInARushSparesTakeDeadMembersPlacesAtOnce(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it makes 50 keys")
+	}
+	t.Parallel()
+	const members, threshold, roundTrip = 8, 4, 20 * time.Millisecond
+	bubble.Run(t, bubble.Config{Replicas: 4, Shards: 1, Operators: members, RoundTrip: roundTrip}, func(t *testing.T, n *bubble.Network) {
+		r, closes := &rig{t: t, Network: n}, time.Now().Add(2*time.Minute)
+		var polls [load.RushShares / threshold]*bubble.Poll
+		for i := range polls {
+			polls[i] = r.request(time.Until(closes), nil)
+			r.cast(polls[i], vote{option: 1})
+		}
+		time.Sleep(time.Until(closes) - 500*time.Millisecond)
+		for _, node := range r.Operators[:3] {
+			node.Kill()
+		}
+		time.Sleep(10 * time.Second)
+		for _, p := range polls {
+			job := r.job(p)
+			if job.Stage != api.Stage_STAGE_COMPLETE {
+				t.Fatalf("poll %d is %s", p.ID, job.Stage.Name())
+			}
+			// This is simulated time, and so counts hops and waits.
+			if took := time.Duration(job.Final.TimeMs-job.Closed.TimeMs) * time.Millisecond; took > 20*roundTrip {
+				t.Errorf("poll %d took %v from its total", p.ID, took)
+			}
+		}
+	})
+}

@@ -3,7 +3,6 @@
 package closing
 
 import (
-	"context"
 	"sync"
 	"time"
 
@@ -29,6 +28,8 @@ type Polls struct {
 	// ended is in the order of their ends, and seats counts each operator's among them.
 	ended []*poll
 	seats map[string]int
+	// standing counts the spares that stand by.
+	standing int
 }
 
 type poll struct {
@@ -39,6 +40,13 @@ type poll struct {
 	ready   int
 	changed chan struct{}
 	endedAt time.Time
+	// listeners has those whose streams are open.
+	listeners []*Listener
+}
+
+func (p *poll) change() {
+	close(p.changed)
+	p.changed = make(chan struct{})
 }
 
 // New returns an empty set. known gives a poll's proved record if that is at hand.
@@ -62,8 +70,8 @@ func (all *Polls) Read(leaves []*evidence.Leaf) {
 		}
 		p := all.pollOf(record)
 		if p.record, p.proofs = record, append(p.proofs, leaf.Proof()); awaited {
-			close(p.changed)
-			p.ready, p.changed = len(p.proofs), make(chan struct{})
+			p.ready = len(p.proofs)
+			p.change()
 		}
 		if leaf.GetPayment() != nil {
 			p.endedAt, all.ended = now, append(all.ended, p)
@@ -102,52 +110,4 @@ func (all *Polls) WasMember(key []byte) bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	return all.seats[string(key)] > 0
-}
-
-// News is what a member has yet to hear of a poll.
-type News struct {
-	// Record is at least as far on as the proofs.
-	Record *api.Job
-	Proofs []*api.LogProof
-	// Last is the index of the last leaf, and Ended says that no more will come.
-	Last  uint64
-	Ended bool
-}
-
-// Await returns a poll's milestones after some leaf, once they include its total or its end. It answers only the poll's members.
-func (all *Polls) Await(ctx context.Context, id uint64, member []byte, after uint64) (News, error) {
-	for {
-		news, changed, err := all.look(id, member, after)
-		if err != nil || len(news.Proofs) > 0 || news.Ended {
-			return news, err
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return News{}, api.Refuse(api.Reason_REASON_UNAVAILABLE, "this box no longer follows poll %d", id)
-		}
-	}
-}
-
-func (all *Polls) look(id uint64, member []byte, after uint64) (News, <-chan struct{}, error) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	p := all.byID[id]
-	if p == nil {
-		record := all.known(id)
-		if !all.serves(record) || record.Stage.Final() {
-			return News{}, nil, api.Refuse(api.Reason_REASON_NOT_FOUND, "this box follows no poll %d; ask a replica", id)
-		}
-		p = all.pollOf(record)
-	}
-	if p.record.MemberNumber(member) == 0 {
-		return News{}, nil, api.Refuse(api.Reason_REASON_NOT_ALLOWED, "you are not a member of poll %d", id)
-	}
-	news := News{Record: p.record, Last: after, Ended: !p.endedAt.IsZero()}
-	for _, proof := range p.proofs[:p.ready] {
-		if index := proof.Leaves[0].Index; index > after {
-			news.Proofs, news.Last = append(news.Proofs, proof), index
-		}
-	}
-	return news, p.changed, nil
 }

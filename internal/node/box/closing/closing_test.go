@@ -48,7 +48,12 @@ func TestAMemberHearsOfTheTotalAndTheEnd(t *testing.T) {
 			t.Helper()
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
-			news, err := polls.Await(ctx, id, key, after)
+			var news closing.News
+			listener, err := polls.Listen(id, key, after, false)
+			if err == nil {
+				defer listener.Close()
+				news, err = listener.Next(ctx)
+			}
 			var leaves []uint64
 			for _, proof := range news.Proofs {
 				leaves = append(leaves, must(network.Events(proof))[0].Index)

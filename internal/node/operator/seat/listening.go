@@ -1,8 +1,9 @@
 package seat
 
 // In a rush the watched replica leaves totals and ends to the boxes. It only hints, a little later, that a poll has
-// moved on. So a member that goes first listens at a box from before the close, and a spare once it is called, or the poll
-// is old or over. If the box does not prove what the replica has said, other boxes are asked, and only then a replica.
+// moved on. So members listen at a box from before the close. A spare only stands by: it hears of the total if the box misses
+// a member, and asks for it once the replica calls it or the poll is old.
+// If the box does not prove what the replica has said, other boxes are asked, and only then a replica.
 
 import (
 	"time"
@@ -30,6 +31,8 @@ type ear struct {
 	at time.Time
 	// done means that the boxes have no more to say.
 	done bool
+	// standing means that the Listen under way only stands by, stood that one has ended, and wanted that one has brought the total.
+	standing, stood, wanted bool
 	// dueAt is when the proof of what the replica has said is due, or the last doubt was raised.
 	dueAt  time.Time
 	doubts int
@@ -64,11 +67,29 @@ func (s *Seat) isSpare() bool {
 	return records.WorkingRank(s.proved, s.heard, s.member) >= int(s.proved.Spec().Threshold)
 }
 
+// keepListening has a spare that stands by ask outright once the total is due, or an end is overdue and so may be a lie.
+func (s *Seat) keepListening() {
+	e := &s.ear
+	if !s.isBehind() {
+		e.dueAt, e.doubts = time.Time{}, 0
+	}
+	if e.standing && !e.wanted && !s.round.stage.Final() && s.needsBox() && (!s.heard.GetStage().Final() || s.reached(e.dueAt.Add(endPatience))) {
+		s.run(&s.listen, 0)
+		e.standing, e.stood = false, true
+	}
+	next := s.nextListen()
+	if s.listen.kind == 0 {
+		e.standing = next == Listen && !s.needsBox() && s.isSpare()
+	}
+	s.run(&s.listen, next)
+}
+
+func (s *Seat) needsBox() bool {
+	return s.round.stage > api.Stage_STAGE_VOTING || (s.isBehind() && (!s.isSpare() || s.reached(s.ear.dueAt)))
+}
+
 // nextListen never gives up a box that it has begun with, since the replica may have kept news back meanwhile.
 func (s *Seat) nextListen() Kind {
-	if !s.isBehind() {
-		s.ear.dueAt, s.ear.doubts = time.Time{}, 0
-	}
 	switch {
 	case s.round.stage.Final() || s.ear.done:
 		return 0
@@ -76,9 +97,9 @@ func (s *Seat) nextListen() Kind {
 		return Listen
 	case !s.leftToBoxes():
 		return 0
-	case s.round.stage > api.Stage_STAGE_VOTING, s.isBehind() && (!s.isSpare() || s.reached(s.ear.dueAt)):
+	case s.needsBox():
 		return Listen
-	case s.isSpare():
+	case s.ear.stood:
 		return 0
 	}
 	if s.ear.at.IsZero() {
@@ -92,7 +113,7 @@ func (s *Seat) nextListen() Kind {
 
 // describeListen asks for the total, unless the seat has it or is too late to use it.
 func (s *Seat) describeListen() Action {
-	action := Action{Kind: Listen, ID: s.listen.id, Job: s.proved, Stage: api.Stage_STAGE_COMPLETE}
+	action := Action{Kind: Listen, ID: s.listen.id, Job: s.proved, Stage: api.Stage_STAGE_COMPLETE, StandBy: s.ear.standing}
 	if s.round.stage == api.Stage_STAGE_VOTING && s.heard.GetStage() <= api.Stage_STAGE_DECRYPTING {
 		action.Stage = api.Stage_STAGE_DECRYPTING
 	}

@@ -25,7 +25,7 @@ var start = time.UnixMilli(1_800_000_000_000)
 // keyed at 1s, closes at 1h, and has 20s to decrypt.
 //
 //	seat member=N [rtt=D] [v3] [boxes]   a new seat, whose epoch key is in its folder
-//	news [heard=STAGE] [proved=STAGE] [dealings=…] [anchors=…] [shares=…] [lost=…] [missed] [moves=MINUTES,…] [sealed] [total=TIME]
+//	news [heard=STAGE] [proved=STAGE] [dealings=…] [anchors=…] [shares=…] [lost=…] [missed] [moves=MINUTES,…] [sealed] [total=TIME] [wanted]
 //	done KIND [err=REASON] [missing=N] [and, for Fetch, as news]
 //	secrets [key] [opening] [over]
 //	wait until=TIME              ticks whenever the seat asks to be woken
@@ -121,7 +121,9 @@ func details(action seat.Action) (text string) {
 	if action.Kind == seat.Fetch && action.Stage != 0 {
 		text += " at least " + action.Stage.Name()
 	}
-	if action.Kind == seat.Listen && action.Stage == api.Stage_STAGE_DECRYPTING {
+	if action.StandBy {
+		text += " in case it is wanted"
+	} else if action.Kind == seat.Listen && action.Stage == api.Stage_STAGE_DECRYPTING {
 		text += " for the total"
 	}
 	if action.Kind == seat.Share && action.Anchor != nil {
@@ -158,7 +160,7 @@ func (s *scenario) done() seat.Done {
 
 func (s *scenario) news() seat.News {
 	news := seat.News{Heard: record(stageNamed(s.text("heard"))), Proved: record(stageNamed(s.text("proved")))}
-	news.Missed = s.directive.HasArg("missed")
+	news.Missed, news.Wanted = s.directive.HasArg("missed"), s.directive.HasArg("wanted")
 	if s.v3 && news.Proved != nil {
 		makeVersion3(news.Proved, s.numbers("moves"), s.directive.HasArg("sealed"))
 	}
