@@ -258,6 +258,7 @@ before this repository and is not in it.
 | [a-line-of-polls](a-line-of-polls.md) | why 3,000 polls at one close all ran late, and how they now end one after another |
 | [news-from-the-log](news-from-the-log.md) | how observers hear of results at no cost to a replica, who reads the log where, and why the last seals are late |
 | [a-line-that-narrows](a-line-that-narrows.md) | how the line finds its width on too few processors, and keeps it through an election or beside a dead box |
+| [a-line-far-apart](a-line-far-apart.md) | why the line stayed narrow at 80 ms, where a poll's time in it goes, and how spares take dead members' places |
 | [the-final-figures](the-final-figures.md) | every run of one late build, beside 2.1 and in overload |
 | [the-figures-of-version-4](the-figures-of-version-4.md) | every run beside 3.1 and version 1, one shard against two, and where the time goes |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | the runs of `rush` and the overloads, in versions 3.0 and 3.1 |
