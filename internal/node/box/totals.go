@@ -56,8 +56,11 @@ func newTotals(life context.Context, o *opening) *totals {
 	}
 }
 
+// allowedProcessors allows for a container's quota. It is read at the start, since a node gives up those that it is not using.
+var allowedProcessors = runtime.GOMAXPROCS(0)
+
 func (o *opening) firstPlaces(roundTrip time.Duration) int {
-	return cmp.Or(o.tunables.Decrypting, line.Places(runtime.GOMAXPROCS(0), roundTrip))
+	return cmp.Or(o.tunables.Decrypting, line.Places(allowedProcessors, roundTrip))
 }
 
 // note is told of polls that have new rows, new ciphertexts or a new stage.
