@@ -115,26 +115,27 @@ func farPace(roundTrip time.Duration) time.Duration {
 	return min(tripsInAll*roundTrip, brisk+tripsUntimed*roundTrip)
 }
 
-// toward is one poll's part of a change after which the places are those that would have taken aim. It is
-// in proportion to the rate at which polls end: so many a second, for so long each.
-func toward(aim, took time.Duration) float64 { return min(float64(aim)/float64(took+1)-1, 1) }
-
-// resume makes up for a round that an outage has cost a far line, if its polls then end as soon as a round would have.
-func (p *pace) resume(took, far time.Duration) {
-	if !p.starved && took < far && p.places < 2*p.first {
-		p.places++
+// openWide has a far line reach its width in few rounds, since each takes seconds. It is for a poll that is too quick to have met a queue.
+func (p *pace) openWide(took, far time.Duration) (opened bool) {
+	if opened = !p.starved && took < far*2/3 && p.places < 3*p.first; opened {
+		p.places += 2
 	}
+	return opened
 }
 
-// adjust changes the places for one poll that has ended while others wait.
-func (p *pace) adjust(took, allowed, far time.Duration) {
+// adjust changes the places for one poll that has ended while others wait. It was called when there were so many.
+func (p *pace) adjust(took time.Duration, places float64, allowed, far time.Duration) {
 	p.starved = p.starved || (p.places <= p.floor() && took >= max(allowed, brisk, far, p.unqueued*3/2))
 	change, least := -0.5, p.floor()
 	switch {
-	case p.starved:
-		change, least = toward(max(starvedPace, far, withRoom(p.unqueued)), took), narrowest
-	case far >= allowed:
-		change = toward(far, took)
+	case p.starved: // after a round, the places are those that would have taken aim
+		aim := max(starvedPace, far, withRoom(p.unqueued))
+		change, least = min(float64(aim)/float64(took+1)-1, 1), narrowest
+	case p.openWide(took, far):
+		return
+	case far >= allowed: // polls were ending at this rate, and the line has room for as many as end in that time
+		perSecond := places / (took + 1).Seconds()
+		change = min(max((perSecond*far.Seconds()-p.places)/witnesses, -1), 1)
 	case took < allowed:
 		change = 1
 	}

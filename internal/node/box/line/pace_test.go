@@ -150,7 +150,7 @@ func TestAFarLineIsWideThoughNoPollIsQuick(t *testing.T) {
 		return 1500*time.Millisecond + time.Duration(id*7%13)*50*time.Millisecond
 	}
 	far := shard{polls: 2500, perSecond: 400, way: way, busy: true, election: 2 * time.Second, roundTrip: 79 * time.Millisecond}
-	if ended, last := far.play(); len(ended) < far.polls || last > 18*time.Second {
+	if ended, last := far.play(); len(ended) < far.polls || last > 17*time.Second {
 		t.Errorf("%d polls ended, the last after %v", len(ended), last)
 	}
 }
