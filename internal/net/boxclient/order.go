@@ -3,6 +3,8 @@ package boxclient
 import (
 	"math/bits"
 	"slices"
+
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
 )
 
 // Carriers returns a shard's boxes, numbered from 0, in the order in which a poll prefers them. Members, boxes,
@@ -23,4 +25,10 @@ func Carriers(job uint64, keepers int) []int {
 		slices.Sort(order[i+1:])
 	}
 	return order
+}
+
+// IsCarrier reports whether a box is the first of a job's carriers that seems well to it.
+func IsCarrier(box int, job uint64, health *hedge.Health) bool {
+	order := Carriers(job, health.Len())
+	return !slices.ContainsFunc(order[:slices.Index(order, box)], func(other int) bool { return !health.IsSuspect(other) })
 }

@@ -85,10 +85,10 @@ func bare(signed *api.SignedWrite) *api.SignedWrite {
 	return &api.SignedWrite{Signer: signed.GetSigner(), Write: signed.GetWrite(), Signature: signed.GetSignature()}
 }
 
-// awaitRoom holds back a piece whose poll prefers another box, while this one is slow.
+// awaitRoom holds back a piece whose poll prefers another box that is well, while this one is slow.
 func (c *Carrier) awaitRoom(ctx context.Context, l *lane, piece *holder.Piece, progress *Progress) (settled bool, err error) {
 	eased := l.backlog.slow()
-	if eased == nil || boxclient.Carriers(piece.Named.Job, c.cfg.Health.Len())[0] == int(c.cfg.Keeper-1) {
+	if eased == nil || boxclient.IsCarrier(int(c.cfg.Keeper-1), piece.Named.Job, c.cfg.Health) {
 		return false, nil
 	}
 	c.cfg.Metrics.heldBack.Inc()
