@@ -15,7 +15,7 @@ import (
 func (o *opening) newCarrier(life context.Context, peers *boxclient.Shard) *carrier.Carrier {
 	return carrier.New(life, carrier.Config{
 		Scope: o.scope, Shard: o.shard, Keeper: o.keeper, Quorum: o.era.Network.Signers,
-		Holder: o.holder, Boxes: peers, Health: peers.CarrierHealth, Ledger: o.ledger, InLine: func() bool { return o.totals.waiting.Load() }, Metrics: o.metrics.carried, Log: o.log,
+		Holder: o.holder, Boxes: peers, Health: peers.CarrierHealth, Ledger: o.ledger, InLine: func() bool { return o.totals.crowded.Load() }, Metrics: o.metrics.carried, Log: o.log,
 	})
 }
 

@@ -32,8 +32,8 @@ type totals struct {
 	// Sealed polls have processors of their own, so that they never wait for one that is only getting ahead.
 	sealed, early *semaphore.Weighted
 
-	// waiting is set while polls wait in the line.
-	waiting atomic.Bool
+	// crowded is [line.Line.Crowded], for those who may not wait for the lock.
+	crowded atomic.Bool
 
 	mu      sync.Mutex
 	tallies map[uint64]*tally
@@ -123,14 +123,14 @@ func (all *totals) call() {
 	if late {
 		all.stirred = time.Now()
 	}
-	if all.waiting.Load() && (swamped || all.heldUp()) {
+	if all.crowded.Load() && (swamped || all.heldUp()) {
 		if all.line.NoteHoldUp(now); time.Since(all.stirred) >= longWait {
 			all.line.NoteOutage(now)
 		}
 	}
 	all.line.NoteLoad(now, swamped || late)
 	called, wake := all.line.Call(now, swamped)
-	all.waiting.Store(!wake.IsZero())
+	all.crowded.Store(all.line.Crowded())
 	for _, job := range called {
 		if t := all.tallies[job]; t != nil {
 			t.wake()

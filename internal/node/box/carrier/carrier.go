@@ -57,7 +57,7 @@ type Config struct {
 	// Health is that of the boxes, which it numbers from 0.
 	Health *hedge.Health
 	Ledger Ledger
-	// InLine reports whether sealed polls wait for their turns. It may not wait itself.
+	// InLine reports whether sealed polls wait for their turns, or the last of a long line are under way. It may not wait itself.
 	InLine  func() bool
 	Metrics *Metrics
 	Log     *slog.Logger

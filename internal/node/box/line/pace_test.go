@@ -173,3 +173,16 @@ func TestFiguresCountPlacesAndTheirTime(t *testing.T) {
 		t.Errorf("it has %+v, and not %+v", got, want)
 	}
 }
+
+func TestALineIsCrowdedUntilItsLastRoundIsSmall(t *testing.T) {
+	l := lineOf(2, 6)
+	for _, step := range []struct {
+		end     uint64
+		crowded bool
+	}{{0, true}, {1, true}, {2, true}, {3, true}, {4, false}} {
+		l.End(step.end, noon)
+		if l.Call(noon, false); l.Crowded() != step.crowded {
+			t.Errorf("after poll %d has ended, crowded is %v", step.end, l.Crowded())
+		}
+	}
+}
