@@ -190,6 +190,37 @@ func TestBoxesThatAreAllBusyAreSentOneCopyMoreAndNoOthersPolls(t *testing.T) {
 	})
 }
 
+func TestASlowLaneStillCarriesThePollsOfADeadBox(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		const dead = 1
+		r.box = func(ctx context.Context, keeper uint32, request *api.StoreWorkRequest) (*api.StoreWorkResponse, error) {
+			if keeper == dead+1 {
+				return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "it is dead")
+			}
+			return nil, sleep.For(ctx, min(time.Duration(len(request.Pieces)), 1)*7*time.Second)
+		}
+		r.cfg.Health.Suspect(dead)
+		pollFor := func(boxes ...int) uint64 {
+			for {
+				if id := r.open(decrypting, nil); slices.Equal(boxclient.Carriers(id, 3)[:len(boxes)], boxes) {
+					return id
+				}
+			}
+		}
+		var verdicts []<-chan error
+		for range slowPieces {
+			verdicts = append(verdicts, r.send(r.piece(pollFor(0), 1, "a"), nil))
+		}
+		time.Sleep(2 * slowAfter)
+		verdicts = append(verdicts, r.send(r.piece(pollFor(dead, 0), 1, "a"), nil), r.send(r.piece(pollFor(dead, 2), 1, "a"), nil))
+		time.Sleep(gather)
+		if r.checked() != slowPieces+1 {
+			t.Errorf("it checked %d pieces, of which %d were its own", r.checked(), slowPieces)
+		}
+		r.wantTaken(verdicts...)
+	})
+}
+
 func TestPiecesThatTheLedgerRefusesMakeNoLaneSlow(t *testing.T) {
 	withRig(t, func(t *testing.T, r *rig) {
 		r.ledger = func(request *api.SubmitWorkRequest, _ int) ([]api.Reason, error) {
