@@ -14,7 +14,7 @@ const Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 
 // The types and flags of frames, from RFC 9113.
 const (
-	typeData, typeHeaders, typeReset, typeGoAway, typeWindowUpdate, typeContinuation = 0, 1, 3, 7, 8, 9
+	typeData, typeHeaders, typePriority, typeReset, typeSettings, typeGoAway, typeWindowUpdate, typeContinuation = 0, 1, 2, 3, 4, 7, 8, 9
 	// typeUnknown is one that a server reads and ignores.
 	typeUnknown = 0xff
 
@@ -22,7 +22,9 @@ const (
 )
 
 const (
-	headSize, prioritySize, idSize = 9, 5, 4
+	headSize, prioritySize, idSize, settingSize = 9, 5, 4, 6
+	// settingStreams is the setting that says how many may be open at once.
+	settingStreams = 3
 	// leastFrame is a payload that every server takes.
 	leastFrame = 16 << 10
 	// mostFrame and mostHeaders only bound memory. The server's own limits are lower.

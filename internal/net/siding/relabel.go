@@ -2,11 +2,14 @@ package siding
 
 // The way from the server back to the client.
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // An output is where the server's writes have got to. They can end anywhere in a frame.
 type output struct {
-	// head has what has come of a frame's head, and of the stream's number that follows in a GOAWAY.
+	// head has what has come of a frame's head, and of what follows that is rewritten too: a GOAWAY's stream, or all settings.
 	head frame
 	// left is what remains of the frame after that, and isDropped says that the client is not to have it.
 	left      int
@@ -16,10 +19,27 @@ type output struct {
 }
 
 func (o *output) lacking() int {
-	if len(o.head) >= headSize && o.head.kind() == typeGoAway {
-		return headSize + idSize - len(o.head)
+	switch lacking := headSize - len(o.head); {
+	case lacking <= 0 && o.head.kind() == typeGoAway:
+		return lacking + idSize
+	case lacking <= 0 && o.head.kind() == typeSettings:
+		return lacking + o.head.length()
+	default:
+		return lacking
 	}
-	return headSize - len(o.head)
+}
+
+// ServerStreams is the limit that a server needs for its clients to be told that they may have so many streams open.
+// A stub can pass the resets that made room for it, and one that was hung up on is served when another has its place.
+func ServerStreams(clients int) int { return 2*clients + 1 }
+
+// lowerStreams undoes [ServerStreams] in the server's settings.
+func lowerStreams(settings []byte) {
+	for setting := range slices.Chunk(settings, settingSize) {
+		if binary.BigEndian.Uint16(setting) == settingStreams {
+			binary.BigEndian.PutUint32(setting[2:], (binary.BigEndian.Uint32(setting[2:])-1)/2)
+		}
+	}
 }
 
 // Relabel appends what the client is to be sent for some bytes that the server has written.
@@ -51,6 +71,8 @@ func (s *Sorter) relabelHead(head frame) bool {
 	switch st, kind := s.byServer[head.stream()], head.kind(); {
 	case kind == typeGoAway: // the client may send again what is above this, so it must cover all that the server may have acted on
 		binary.BigEndian.PutUint32(head[headSize:], s.highest)
+	case kind == typeSettings:
+		lowerStreams(head[headSize:])
 	case head.stream() == 0:
 	case kind == typeContinuation:
 		head.label(s.out.continued)

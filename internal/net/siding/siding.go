@@ -6,7 +6,8 @@
 // follows its room at once, and its voter's other stubs, on which they then hang up, are never served at all.
 //
 // The server still does all of the protocol. The sorter only gives streams new numbers, since those must rise, and
-// writes headers out in full, since their compression depends on their order. journal/stubs-wait-aside.md has the measurements.
+// writes headers out in full, since their compression depends on their order. It needs a server with [ServerStreams].
+// journal/stubs-wait-aside.md has the measurements.
 package siding
 
 import (
@@ -65,6 +66,8 @@ type Sorter struct {
 	through, aside list.List
 	// passed counts the requests that have been taken since the last stub.
 	passed int
+	// unfinished counts the stubs that await their bodies, and are in neither line.
+	unfinished int
 	// byClient and byServer have the streams that are not closed, by the numbers under which each side knows them.
 	byClient, byServer map[uint32]*stream
 	// Of the streams that the server has been given, lastServers is its own latest number, highest
@@ -92,6 +95,8 @@ type item struct {
 	// The rest is for a stub. Its block of headers is framed only as it is taken.
 	block, body []byte
 	hungUp      bool
+	// overdue runs while it is unfinished.
+	overdue *time.Timer
 	// place is set while it waits aside.
 	place *list.Element
 }

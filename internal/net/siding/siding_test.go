@@ -116,8 +116,8 @@ func play(t *testing.T, story func(*line)) {
 		time.Sleep(time.Second)
 		l.sorter.mu.Lock()
 		defer l.sorter.mu.Unlock()
-		if s := l.sorter; l.held.Load() != 0 || len(s.byClient)+len(s.byServer)+s.in.unfinished != 0 {
-			t.Errorf("it is left with %d bytes, %d and %d streams, and %d unfinished", l.held.Load(), len(s.byClient), len(s.byServer), s.in.unfinished)
+		if s := l.sorter; l.held.Load() != 0 || len(s.byClient)+len(s.byServer)+s.unfinished != 0 {
+			t.Errorf("it is left with %d bytes, %d and %d streams, and %d unfinished", l.held.Load(), len(s.byClient), len(s.byServer), s.unfinished)
 		}
 	})
 }

@@ -14,9 +14,11 @@ import (
 )
 
 const (
-	// mostUnfinished stubs may await their bodies, and each may have mostBesides bytes besides. The server has no
-	// deadline for what it has yet to see, so any others go through.
-	mostUnfinished, mostBesides = 64, 4 << 10
+	// mostUnfinished stubs may await their bodies for bodyWait, and each may have mostBesides bytes besides. The server
+	// has no deadline for what it has yet to see, so any others go through.
+	mostUnfinished, bodyWait, mostBesides = 64, 2 * time.Second, 4 << 10
+	// mostStreams is over any server's limit. One that is ending the connection ignores new streams, so they would never close.
+	mostStreams = 8 << 10
 )
 
 // A Source is a connection that dates what is read of it.
@@ -31,8 +33,7 @@ type intake struct {
 	decoder *hpack.Decoder
 	head    [headSize]byte
 	// last is the client's highest stream.
-	last       uint32
-	unfinished int
+	last uint32
 	request
 }
 
@@ -58,11 +59,15 @@ func (s *Sorter) Sort(source Source) {
 	s.changed.Broadcast()
 }
 
+// awaitMemory fails if the connection is to be read no further.
 func (s *Sorter) awaitMemory() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for !s.isEmpty() && s.memory.IsFull() {
 		s.changed.Wait()
+	}
+	if len(s.byServer) > mostStreams {
+		return errMalformed
 	}
 	return s.err
 }
@@ -90,7 +95,12 @@ func (s *Sorter) sortNext() error {
 		return s.sortHeaders(f)
 	case f.stream() != 0 && (kind == typeData || kind == typeReset || kind == typeWindowUpdate):
 		return s.sortFrames(f.stream(), f)
-	default: // it is the connection's, or mere advice, or one that the server will refuse whatever its stream
+	case kind == typeGoAway || kind == typePriority:
+		// The server would ignore the stubs that a GOAWAY had passed, and take a priority for another stream's. The client closes the connection itself.
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.drop(f)
+	default: // it is the connection's, or one that the server will ignore or refuse whatever its stream
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.push(&s.through, &item{frames: f, came: s.in.source.Came()})
@@ -158,12 +168,29 @@ func (s *Sorter) open(id uint32, block []byte, isStub bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	st := &stream{clients: id}
-	if s.byClient[id] = st; isStub && s.in.unfinished < mostUnfinished && !(s.in.unfinished > 0 && s.memory.IsFull()) {
-		st.stub = &item{stream: st, block: block}
-		s.in.unfinished++
+	if s.byClient[id] = st; isStub && s.unfinished < mostUnfinished && !(s.unfinished > 0 && s.memory.IsFull()) {
+		st.stub = &item{stream: st, block: block, overdue: time.AfterFunc(bodyWait, func() { s.stopAwaiting(st) })}
+		s.unfinished++
 		s.memory.Charge(st.stub.size())
 	}
 	return st.stub != nil
+}
+
+// stopAwaiting leaves a stub whose body is slow to the server.
+func (s *Sorter) stopAwaiting(st *stream) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if it := st.stub; it != nil && it.place == nil && s.byClient[st.clients] == st {
+		s.memory.Charge(-it.size())
+		s.unfinished--
+		s.letThrough(it, time.Now())
+	}
+}
+
+// letThrough makes an ordinary request of a stub that is in neither line.
+func (s *Sorter) letThrough(it *item, came time.Time) {
+	it.stream.stub = nil
+	s.push(&s.through, &item{frames: append(appendHeaders(nil, it.block, 0), it.frames...), stream: it.stream, came: came})
 }
 
 // sortFrames takes a frame of a stream, or those of one block of headers.
@@ -224,14 +251,14 @@ func (s *Sorter) addToStub(it *item, f frame, isMoot bool) error {
 		s.aside.Remove(it.place)
 		s.changed.Broadcast()
 	default:
-		s.in.unfinished--
+		it.overdue.Stop()
+		s.unfinished--
 	}
 	switch it.came = s.in.source.Came(); {
 	case isVoid:
 		s.drop(it.frames)
 	case isOversize:
-		st.stub = nil
-		s.push(&s.through, &item{frames: append(appendHeaders(nil, it.block, 0), it.frames...), stream: st, came: it.came})
+		s.letThrough(it, it.came)
 	default:
 		s.push(&s.aside, it)
 	}
