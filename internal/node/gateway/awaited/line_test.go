@@ -46,6 +46,7 @@ func TestACrowdDrainsAndNobodyIsLost(t *testing.T) {
 		within time.Duration
 	}{
 		{"shared cores", func(c *crowd.Case) { onTwoCores(c); c.Costs.Handshake = 0 }, 60 * second},
+		{"shared cores, sorted", func(c *crowd.Case) { onTwoCores(c); c.Costs.Handshake, c.Sorted = 0, true }, 60 * second},
 		{"shared cores, with handshakes", onTwoCores, 80 * second},
 		{"and twice as fast", func(c *crowd.Case) { onTwoCores(c); c.Polls = surge(16384, 5000) }, 80 * second},
 		{"gateways apart", func(*crowd.Case) {}, 36 * second},
@@ -169,22 +170,23 @@ func TestBugSmallPollsWaitBehindAHotOnesHandshakes(t *testing.T) {
 }
 
 // lateCrowd is 20,000 voters who come in 5 s to twelve slow gateways, and have 110 s.
-func lateCrowd(closes, handshake time.Duration) crowd.Outcome {
+func lateCrowd(closes time.Duration, sorted bool) crowd.Outcome {
 	costs := crowd.Apart.Times(12)
-	costs.Handshake = handshake
+	costs.Handshake = 0
 	poll := crowd.Poll{Voters: 20000, PerSecond: 4000, Closes: closes, Grace: 110*second - closes}
-	return crowd.Case{Polls: []crowd.Poll{poll}, Gateways: 12, Costs: costs, Lasts: 110 * second}.Play()[0]
+	return crowd.Case{Polls: []crowd.Poll{poll}, Gateways: 12, Costs: costs, Sorted: sorted, Lasts: 110 * second}.Play()[0]
 }
 
 func TestABacklogThatIsFarFromACloseDrains(t *testing.T) {
 	t.Parallel()
-	wantAllCounted(t, lateCrowd(100*second, 0))
+	wantAllCounted(t, lateCrowd(100*second, false))
+	wantAllCounted(t, lateCrowd(100*second, true))
 }
 
 func TestABacklogNearACloseKeepsHalfOfTheBestRate(t *testing.T) {
 	t.Parallel()
 	const best = 1000
-	o := lateCrowd(10*second, 0)
+	o := lateCrowd(10*second, true)
 	wantAllCounted(t, o)
 	for from := 0 * second; from+10*second < o.Sealed*9/10; from += second {
 		if rate := o.Rate(from, from+10*second); rate < best/2 {
@@ -198,19 +200,22 @@ func TestBugABacklogThatIsReadInOrderStarvesItsBallots(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
-	wantAllCounted(t, lateCrowd(10*second, time.Microsecond))
+	wantAllCounted(t, lateCrowd(10*second, false))
 }
 
 // Voters come at 70% of what these gateways can take. If each replaced a stub that was unread after 30 s, none would hear an answer.
 func TestGatewaysThatAreHalfAMinuteBehindCatchUp(t *testing.T) {
 	t.Parallel()
-	o := crowd.Case{
+	c := crowd.Case{
 		Polls: []crowd.Poll{{Voters: 35000, PerSecond: 219, Closes: time.Hour}}, Gateways: 4, Lasts: 12 * time.Minute,
 		Costs: crowd.Costs{Stub: 1600 * time.Microsecond, Refused: 2 * time.Millisecond, Upload: 3200 * time.Microsecond}.Times(4),
 		Boxes: crowd.Dip(325, 0, 10*second, 55*second),
-	}.Play()[0]
-	if t.Logf("the last receipt came after %d s", len(o.Receipts)); o.Waiting > 0 {
-		t.Errorf("%d of %d voters still wait", o.Waiting, o.Came)
+	}
+	for _, c.Sorted = range []bool{false, true} {
+		o := c.Play()[0]
+		if t.Logf("the last receipt came after %d s", len(o.Receipts)); o.Waiting > 0 {
+			t.Errorf("sorted: %v; %d of %d voters still wait", c.Sorted, o.Waiting, o.Came)
+		}
 	}
 }
 
