@@ -25,22 +25,24 @@ func (r *rig) drawnAgo(age time.Duration) uint64 {
 }
 
 func TestAPollsDealingsLeaveTogetherWithItsLast(t *testing.T) {
-	withRig(t, func(t *testing.T, r *rig) {
-		const apart = 40 * time.Millisecond
-		began, id := time.Now(), r.drawnAgo(time.Second)
-		var verdicts []<-chan error
-		for member := 1; member <= threshold; member++ {
-			time.Sleep(apart)
-			verdicts = append(verdicts, r.send(r.piece(id, member, "a"), nil))
-		}
-		r.wantTaken(verdicts...)
-		if commands, _ := r.sent(); !slices.Equal(sizes(commands), []int{threshold}) || time.Since(began) != threshold*apart+3*roundTrip {
-			t.Errorf("batches of %v took %v", sizes(commands), time.Since(began))
-		}
-		if len(r.company.members) != 0 {
-			t.Errorf("the box still counts %v", r.company.members)
-		}
-	})
+	for check, apart := range map[time.Duration]time.Duration{0: 40 * time.Millisecond, 10 * time.Millisecond: 100 * time.Millisecond} {
+		withRig(t, func(t *testing.T, r *rig) {
+			r.checkTakes = check
+			began, id := time.Now(), r.drawnAgo(time.Second)
+			var verdicts []<-chan error
+			for member := 1; member <= threshold; member++ {
+				time.Sleep(apart)
+				verdicts = append(verdicts, r.send(r.piece(id, member, "a"), nil))
+			}
+			r.wantTaken(verdicts...)
+			if commands, _ := r.sent(); !slices.Equal(sizes(commands), []int{threshold}) || time.Since(began) != threshold*apart+check+3*roundTrip {
+				t.Errorf("batches of %v took %v", sizes(commands), time.Since(began))
+			}
+			if len(r.company.members) != 0 {
+				t.Errorf("the box still counts %v", r.company.members)
+			}
+		})
+	}
 }
 
 func TestADealingWaitsForTheLastOnlyAsLongAsItHasTaken(t *testing.T) {
