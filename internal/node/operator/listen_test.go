@@ -14,6 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/lab/memnet"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/load"
@@ -108,10 +109,12 @@ func TestBoxesProveARushToItsMembers(t *testing.T) {
 		r.Boxes[1].Host.SetPaused(true)
 		time.Sleep(time.Until(closes(2)) - 200*time.Millisecond)
 		r.Boxes[1].Host.SetPaused(false)
+		var boxes []*memnet.Host
+		for _, box := range r.Boxes {
+			boxes = append(boxes, box.Host)
+		}
 		for _, node := range r.Operators {
-			for _, box := range r.Boxes {
-				node.Host.Shun(box.Host)
-			}
+			node.Host.Shun(boxes...)
 		}
 		r.until("every secret is erased", func() bool { return r.holding("poll-*.key") == 0 })
 
