@@ -1002,3 +1002,5 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Members' copies through the replicas crowded out the work](copies-through-the-replicas-crowd-out-the-work.md)
 - [Rationed shares waited past their poll's deadline](rationed-shares-outwaited-their-poll.md)
 - [Polls failed in bulk on too few processors](polls-fail-in-bulk-on-too-few-processors.md)
+- [The sorter lost lawful requests, and could be made to keep memory](sorter-and-other-clients.md)
+- [A review of stubs that wait aside](review-of-stubs-that-wait-aside.md)
