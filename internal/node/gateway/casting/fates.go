@@ -41,6 +41,8 @@ type finding struct {
 	bar api.Reason
 	// proof is set if a leaf shows that.
 	proof *api.LogProof
+	// isSealedOut is set if the poll's seal proves that it lacks their turn.
+	isSealedOut bool
 }
 
 // refusal is the answer to a ballot that the finding has no receipt for.
@@ -74,8 +76,7 @@ func (f finding) words(who awaited.Voter, timely bool) *api.Refusal {
 // It asks about many voters of a poll at once, and polls take turns, so no flood multiplies its calls.
 type fates struct {
 	env       *env
-	tell      func(awaited.Voter, finding)
-	isCounted func(awaited.Voter) bool
+	desk      *desk
 	earlier   *earlierRows
 	inquiries chan struct{}
 	turn      atomic.Uint64
@@ -147,14 +148,26 @@ func (f *fates) next(id uint64) (voters []awaited.Voter) {
 	return voters
 }
 
-// inquire tells of a receipt as soon as one replica proves it. Anything else rests on there
-// being no row, which only a seal can prove, and so takes the same finding from Q replicas.
+// isProved reports whether one replica is enough for a finding. Most rest on there being no row, which only a seal can prove.
+// Even then a liar could hide that a pass was revoked, and a voter who came in time must be told which it was.
+func (f *fates) isProved(who awaited.Voter, found finding) bool {
+	return found.receipt != nil || (found.isSealedOut && !f.desk.awaitsInTime(who))
+}
+
+// inquire tells of a finding as soon as one replica proves it, or Q agree on it.
 func (f *fates) inquire(id uint64, voters []awaited.Voter) {
 	ctx, cancel := context.WithTimeout(f.env.ctx, intake.V)
 	defer cancel()
 	record, err := f.env.follower.Record(ctx, id)
 	if err != nil {
 		return
+	}
+	// A late voter tries several gateways, and leaves the rest once one has answered. When
+	// thousands of polls close, those who still wait would be in line behind all who have left.
+	if hasEnded(record) {
+		if voters = slices.DeleteFunc(voters, f.desk.hasLeft); len(voters) == 0 {
+			return
+		}
 	}
 	f.earlier.readOn(record)
 	type word struct {
@@ -165,8 +178,8 @@ func (f *fates) inquire(id uint64, voters []awaited.Voter) {
 	pool, quorum, began := k.Relayed.Pool, k.Era.Network.Signers, time.Now()
 	words, told, answers := map[word]int{}, map[int]bool{}, 0
 	// In a crowd, most questions are for stubs that their own rows have overtaken. Those lack only a receipt.
-	want, areCounted := quorum, !slices.ContainsFunc(voters, func(who awaited.Voter) bool { return !f.isCounted(who) })
-	if areCounted {
+	want, areCounted := quorum, !slices.ContainsFunc(voters, func(who awaited.Voter) bool { return !f.desk.isCounted(who) })
+	if areCounted || record.Sealed != nil {
 		want = 1
 	}
 	_ = hedge.Run(ctx, hedge.Call[[]finding]{ // whoever is left untold is asked about again
@@ -182,9 +195,9 @@ func (f *fates) inquire(id uint64, voters []awaited.Voter) {
 				return hedge.Retry
 			}
 			for i, found := range findings {
-				if words[word{i, found.bar}]++; !told[i] && (found.receipt != nil || words[word{i, found.bar}] == quorum) {
+				if words[word{i, found.bar}]++; !told[i] && (words[word{i, found.bar}] == quorum || f.isProved(voters[i], found)) {
 					told[i] = true
-					f.tell(voters[i], found)
+					f.desk.learn(voters[i], found)
 				}
 			}
 			if answers++; len(told) < len(voters) {
@@ -240,7 +253,7 @@ func (f finder) findRows(ctx context.Context, record *api.Job, voters []awaited.
 		case record.NeedsCurrentPass(who.Turn) && fate.Revokes(who.Generation):
 			findings[i].bar = api.Reason_REASON_REVOKED
 		case shown.Ended || record.Final != nil:
-			findings[i].bar = api.Reason_REASON_TOO_LATE
+			findings[i].bar, findings[i].isSealedOut = api.Reason_REASON_TOO_LATE, shown.Sealed != nil
 		}
 	}
 	return findings, nil
