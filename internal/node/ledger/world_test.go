@@ -300,6 +300,11 @@ const votingTime = 10 * time.Minute
 // close puts the clocks forward to shortly before the close, which leaves the
 // replicas the time to prepare for it, and has the job sealed and summed.
 func (p *play) close() {
+	p.seal()
+	p.sum()
+}
+
+func (p *play) seal() {
 	closes := time.UnixMilli(p.job.Spec().ClosesMs)
 	p.skipped.Add(int64(closes.Sub(p.now()) - 3*prepareInterval))
 	eventually(p.t, "the poll is sealed", func() bool {
@@ -308,7 +313,6 @@ func (p *play) close() {
 		}
 		return p.reread().Sealed != nil
 	})
-	p.sum()
 	if early := closes.Sub(time.UnixMilli(p.job.Sealed.TimeMs)); early > 0 {
 		p.t.Errorf("the job closed %v early", early)
 	}

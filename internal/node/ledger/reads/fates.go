@@ -17,7 +17,11 @@ func (s *Service) GetFates(ctx context.Context, request *api.GetFatesRequest) (*
 	if len(request.Serials) > maxFateSerials {
 		return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "ask about at most %d serials", maxFateSerials)
 	}
-	record, err := s.JobAtLeast(ctx, request.Job, api.Stage_STAGE_DECRYPTING)
+	// Nothing changes a fate after the seal, and in a large close that can be many seconds before the total.
+	record, err := LookUp(ctx, s, func() (*api.Job, bool, error) {
+		record, err := s.state.Job(request.Job)
+		return record, record.GetSealed() != nil || record.GetStage().Final(), err
+	})
 	if err != nil {
 		return nil, err
 	}
