@@ -22,7 +22,7 @@ const copiesInFlight = 48
 // CopyFrom makes durable here every blob that the given peers list, for at least as long as any of them keeps it.
 // They are all asked at once, and share the work: after a power cut the whole ledger waits for this.
 func (s *Store) CopyFrom(ctx context.Context, members []int) error {
-	now, applied := s.cfg.Times()
+	now, applied := s.cfg.Now(), s.cfg.Applied()
 	c := &copying{Store: s, applied: applied, latest: now.Add(s.cfg.Grace + s.cfg.Lifetime), claimed: map[Hash]int64{}}
 	defer c.syncDates()
 	copies, together := errgroup.WithContext(ctx)

@@ -43,7 +43,7 @@ func (s *Store) serveList(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	_, applied := s.cfg.Times() // first, or an entry could slip in between the two
+	applied := s.cfg.Applied() // first, or an entry could slip in between the two
 	keeps, stop := inOrder(s.cfg.Kept())
 	defer stop()
 	for hash, at := range s.files.all() {

@@ -33,7 +33,7 @@ func TestAReadErrorWhileTheIndexIsMadeAgainCostsNoBlob(t *testing.T) {
 	}))
 	cfg := Config{
 		Disk: store.NewDisk(disk), Dir: "blobs", Check: check, Keeps: func(Hash) bool { return true },
-		Times: func() (now, applied time.Time) { return time.Now(), time.Now() },
+		Now: time.Now, Applied: time.Now,
 	}
 	withNewIndex := func(use func(*files)) {
 		var err error

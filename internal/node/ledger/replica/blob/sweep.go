@@ -44,13 +44,13 @@ func (f *files) sweep(ctx context.Context, cfg Config) {
 		}
 	}
 
-	_, applied := cfg.Times() // first, or an entry could slip in between that and Keeps
+	applied := cfg.Applied() // first, or an entry could slip in between that and Keeps
 	for hash, at := range f.all() {
 		if ctx.Err() != nil {
 			return
 		}
 		if at.namedByMs == undated {
-			now, _ := cfg.Times()
+			now := cfg.Now()
 			f.amend(hash, at, func(at *location) { at.namedByMs = now.Add(cfg.Lifetime).UnixMilli() })
 		} else if expired(at.namedByMs, applied) && !cfg.Keeps(hash) {
 			f.forget(hash, at)
