@@ -149,6 +149,7 @@ before this repository and is not in it.
 | [a-close-in-version-4](a-close-in-version-4.md) | what a replica of 4.0 does for one poll, by cause, and what five prototypes gained |
 | [what-every-signer-does](what-every-signer-does.md) | decoding, storing and garbage at a close, what edition 6 stores, and a replica that comes back |
 | [batches-in-a-close](batches-in-a-close.md) | fewer calls, rounds and signatures while polls wait in line, and a faster verifier that was left out |
+| [a-close-in-the-seventh-run](a-close-in-the-seventh-run.md) | the replicas' time in a close of 20,000, by cause, and questions about late voters that fed themselves |
 | [version-1-performance](version-1-performance.md) | version 1's figures on one machine, its ledger's benchmarks and its soaks |
 | [version-2-proof-costs](version-2-proof-costs.md) | what each of version 2's proofs cost, with and without vector instructions |
 | [version-1-many-machines](version-1-many-machines.md) | its figures on up to 69 machines |
