@@ -1,6 +1,7 @@
 package audit_test
 
 import (
+	"fmt"
 	"io/fs"
 	"strings"
 	"testing"
@@ -65,11 +66,15 @@ func TestEdition5(t *testing.T) {
 			t.Errorf("%s: version 3.1 would refuse the record %s", name, record)
 		}
 		for told, l := range liesOfEdition5[name] {
-			t.Run(name+": "+told, func(t *testing.T) {
-				h := p.history()
-				l.tell(h)
-				l.check(t, d, g, h.sign())
-			})
+			// The network has gone on to a later edition by itself, so each lie is also told of a poll of the fifth.
+			for _, edition := range []uint32{genesis.FifthEdition, p.Job.Edition} {
+				t.Run(fmt.Sprint(name, " in edition ", edition, ": ", told), func(t *testing.T) {
+					h := p.history()
+					h.request().JobEdition = edition
+					l.tell(h)
+					l.check(t, d, g, h.sign())
+				})
+			}
 		}
 	}
 	t.Run("the second verifier agrees", func(t *testing.T) { d.compare(t, g) })

@@ -74,7 +74,7 @@ func (c *checker) fifthEdition() {
 		c.fail("P67: the log was in edition %d at the last node's upgrade, and ends in %d", c.editionAt(c.Rolled), c.editionAt(forever))
 	}
 	for _, p := range c.Polls {
-		if taken := c.takenAt(p); len(taken) > 0 && c.editionAt(slices.Min(taken)) < c.editionAt(slices.Max(taken)) {
+		if taken := c.takenAt(p); len(taken) > 0 && c.editionAt(slices.Min(taken)) < 5 && c.editionAt(slices.Max(taken)) >= 5 {
 			c.tally["polls with votes in two editions"]++
 		}
 	}

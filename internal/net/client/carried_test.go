@@ -91,12 +91,19 @@ func TestAFalseWordOfAnchors(t *testing.T) {
 			},
 		} {
 			for _, liars := range [][]genesis.Gateway{all, all[:1], all[1:]} {
+				var lied atomic.Bool
 				c := altering(liars, "GetJob", func(r *api.GetJobResponse) {
 					if r.Job != nil { // which a reader that has the record is not sent again
+						lied.CompareAndSwap(false, len(r.Job.Anchors) > 0 && r.Proof == nil)
 						change(r.Job)
 					}
 				}).client(t, u.Network)
-				waiting.Go(func() { wantResultOf(t, p)(await(u.Context(), c, p.ID)) })
+				waiting.Go(func() {
+					wantResultOf(t, p)(await(u.Context(), c, p.ID))
+					if len(liars) == len(all) && !lied.Load() {
+						t.Error("the reader took no unproved word of anchors, so nobody lied")
+					}
+				})
 			}
 		}
 		waiting.Wait()
