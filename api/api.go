@@ -162,7 +162,7 @@ func (j *Job) Voters() uint32 {
 	size, vacant := j.RollSize(), cmp.Or(j.GetFinal().GetRoll(), j.GetRoll()).GetVacant()
 	ballots := max(j.GetTurnout().GetBallots(), j.GetFinal().GetTurnout().GetBallots())
 	if j.Spec().GetElectorate() != nil {
-		return max(j.ElectorateNow().Size, ballots)
+		return max(j.ElectorateLeft().Size, ballots)
 	}
 	return size - min(vacant, size-min(ballots, size))
 }
@@ -173,10 +173,13 @@ func (j *Job) ElectorateNow() *ElectorateSet {
 	return cmp.Or(cmp.Or(j.GetFinal().GetRoll(), j.GetRoll()).GetElectorate(), requested)
 }
 
-// LeastElectorate returns the least size that an open contest can be given.
-func (j *Job) LeastElectorate() uint32 {
-	size := j.ElectorateNow().Size
-	return max(size-min(j.GetRoll().GetMayFallBy(), size), 1)
+// ElectorateLeft is [Job.ElectorateNow] without those who were moved out.
+func (j *Job) ElectorateLeft() *ElectorateSet {
+	now, left := j.ElectorateNow(), j.GetVotersLeft()
+	if j.GetFinal() == nil {
+		left = cmp.Or(left, j.GetRoll().GetVotersLeft())
+	}
+	return &ElectorateSet{TimeMs: now.TimeMs, RollRevision: now.RollRevision, Size: cmp.Or(left, now.Size)}
 }
 
 // RollSize returns how many voters the job's roll has had, with those who have left it.

@@ -435,8 +435,10 @@ type Job struct {
 	OverWeight uint32 `protobuf:"varint,301,opt,name=over_weight,json=overWeight,proto3" json:"over_weight,omitempty"`
 	// As its seal's Event has it. An archive's record leaves this out too.
 	GatewaysServed uint32 `protobuf:"varint,302,opt,name=gateways_served,json=gatewaysServed,proto3" json:"gateways_served,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Likewise.
+	VotersLeft    uint32 `protobuf:"varint,400,opt,name=voters_left,json=votersLeft,proto3" json:"voters_left,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -679,6 +681,13 @@ func (x *Job) GetGatewaysServed() uint32 {
 	return 0
 }
 
+func (x *Job) GetVotersLeft() uint32 {
+	if x != nil {
+		return x.VotersLeft
+	}
+	return 0
+}
+
 // Roll is how many may vote, as the registrar last said.
 type Roll struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -692,9 +701,11 @@ type Roll struct {
 	// For a contest: the registrar's last word on its electorate, if that is later than the request. The seal's leaf has that write,
 	// so a job that ends with no seal drops it.
 	Electorate *ElectorateSet `protobuf:"bytes,300,opt,name=electorate,proto3" json:"electorate,omitempty"`
-	// For a contest of edition 6, until its seal: by how many its size may yet fall. Each link that is ended under
-	// unless_voted_in for this job adds one, since its voter has not voted and may have been moved out.
-	MayFallBy     uint32 `protobuf:"varint,400,opt,name=may_fall_by,json=mayFallBy,proto3" json:"may_fall_by,omitempty"`
+	// For a contest of edition 6, until its seal: how many links were ended under unless_voted_in for it.
+	// Their voters had not voted, and may have been moved out.
+	EndedLinks uint32 `protobuf:"varint,400,opt,name=ended_links,json=endedLinks,proto3" json:"ended_links,omitempty"`
+	// Likewise: how many of the electorate have not been moved out, if its last SetElectorate says.
+	VotersLeft    uint32 `protobuf:"varint,401,opt,name=voters_left,json=votersLeft,proto3" json:"voters_left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,9 +775,16 @@ func (x *Roll) GetElectorate() *ElectorateSet {
 	return nil
 }
 
-func (x *Roll) GetMayFallBy() uint32 {
+func (x *Roll) GetEndedLinks() uint32 {
 	if x != nil {
-		return x.MayFallBy
+		return x.EndedLinks
+	}
+	return 0
+}
+
+func (x *Roll) GetVotersLeft() uint32 {
+	if x != nil {
+		return x.VotersLeft
 	}
 	return 0
 }
@@ -3687,8 +3705,10 @@ type Event struct {
 	JobEdition uint32 `protobuf:"varint,300,opt,name=job_edition,json=jobEdition,proto3" json:"job_edition,omitempty"`
 	// Likewise beside a Sealed that has troubles: how many of the network's gateways owed service all along, and have none.
 	GatewaysServed uint32 `protobuf:"varint,303,opt,name=gateways_served,json=gatewaysServed,proto3" json:"gateways_served,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Likewise beside a contest's Sealed: its Roll.voters_left, which Final.roll lacks.
+	VotersLeft    uint32 `protobuf:"varint,400,opt,name=voters_left,json=votersLeft,proto3" json:"voters_left,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
@@ -4045,6 +4065,13 @@ func (x *Event) GetJobEdition() uint32 {
 func (x *Event) GetGatewaysServed() uint32 {
 	if x != nil {
 		return x.GatewaysServed
+	}
+	return 0
+}
+
+func (x *Event) GetVotersLeft() uint32 {
+	if x != nil {
+		return x.VotersLeft
 	}
 	return 0
 }
@@ -6127,7 +6154,7 @@ var File_quorumglass_v1_records_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1cquorumglass/v1/records.proto\x12\x0equorumglass.v1\x1a\x19quorumglass/v1/eras.proto\x1a\x1aquorumglass/v1/rolls.proto\x1a\x19quorumglass/v1/rows.proto\"\xc2\t\n" +
+	"\x1cquorumglass/v1/records.proto\x12\x0equorumglass.v1\x1a\x19quorumglass/v1/eras.proto\x1a\x1aquorumglass/v1/rolls.proto\x1a\x19quorumglass/v1/rows.proto\"\xe4\t\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -6161,7 +6188,9 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\aedition\x18\xac\x02 \x01(\rR\aedition\x12 \n" +
 	"\vover_weight\x18\xad\x02 \x01(\rR\n" +
 	"overWeight\x12(\n" +
-	"\x0fgateways_served\x18\xae\x02 \x01(\rR\x0egatewaysServed\"\xca\x01\n" +
+	"\x0fgateways_served\x18\xae\x02 \x01(\rR\x0egatewaysServed\x12 \n" +
+	"\vvoters_left\x18\x90\x03 \x01(\rR\n" +
+	"votersLeft\"\xed\x01\n" +
 	"\x04Roll\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x18\n" +
 	"\arevoked\x18\x02 \x01(\rR\arevoked\x12\x1a\n" +
@@ -6169,8 +6198,11 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x06vacant\x18\xc8\x01 \x01(\rR\x06vacant\x12>\n" +
 	"\n" +
 	"electorate\x18\xac\x02 \x01(\v2\x1d.quorumglass.v1.ElectorateSetR\n" +
-	"electorate\x12\x1f\n" +
-	"\vmay_fall_by\x18\x90\x03 \x01(\rR\tmayFallBy\"G\n" +
+	"electorate\x12 \n" +
+	"\vended_links\x18\x90\x03 \x01(\rR\n" +
+	"endedLinks\x12 \n" +
+	"\vvoters_left\x18\x91\x03 \x01(\rR\n" +
+	"votersLeft\"G\n" +
 	"\aGateway\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x18\n" +
@@ -6484,7 +6516,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x06refund\x18\x02 \x01(\x04R\x06refund\x1a:\n" +
 	"\x06Payout\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\fR\aaccount\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xf4\x0e\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\x96\x0f\n" +
 	"\x05Event\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x129\n" +
 	"\trequested\x18\x02 \x01(\v2\x19.quorumglass.v1.RequestedH\x00R\trequested\x12-\n" +
@@ -6525,7 +6557,9 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x0ebundles_before\x18k \x01(\x04R\rbundlesBefore\x12 \n" +
 	"\vjob_edition\x18\xac\x02 \x01(\rR\n" +
 	"jobEdition\x12(\n" +
-	"\x0fgateways_served\x18\xaf\x02 \x01(\rR\x0egatewaysServedB\x06\n" +
+	"\x0fgateways_served\x18\xaf\x02 \x01(\rR\x0egatewaysServed\x12 \n" +
+	"\vvoters_left\x18\x90\x03 \x01(\rR\n" +
+	"votersLeftB\x06\n" +
 	"\x04kind\"S\n" +
 	"\aCrowded\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +

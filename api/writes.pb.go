@@ -1041,8 +1041,8 @@ type SetElectorate struct {
 	Registrar []byte                 `protobuf:"bytes,2,opt,name=registrar,proto3" json:"registrar,omitempty"`
 	// It is refused as Stale unless the roll is at this revision, and no size has been given for that.
 	RollRevision uint64 `protobuf:"varint,3,opt,name=roll_revision,json=rollRevision,proto3" json:"roll_revision,omitempty"`
-	// It counts all who were in the contest at any time since its request, but for those who were moved out. It is at
-	// least 1, and falls by no more than the job's Roll.may_fall_by.
+	// It counts all who were in the contest at any time since its request, so it never falls.
+	// The write's nonce may say how many of them are left, as docs/formats-3.md describes.
 	Size          uint32 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -5,7 +5,6 @@ package audit
 import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
-	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -17,28 +16,30 @@ func (e *examination) checkElectorate(c *check) {
 		c.find(BrokenRule, "the record has a later electorate, and is not that of a sealed contest")
 	case set != nil && (set.TimeMs < e.record.GetKeyed().GetTimeMs() || set.TimeMs >= e.record.ClosesMs()):
 		c.find(BrokenRule, "the electorate was set while the contest was not open")
-	case set != nil && (set.RollRevision <= e.record.Spec().GetRollRevision() || set.RollRevision > roll.Revision || set.Size == 0):
+	case set != nil && (set.RollRevision <= e.record.Spec().GetRollRevision() || set.RollRevision > roll.Revision || set.Size < requested.Size):
 		c.find(BrokenRule, "the electorate cannot be %d at revision %d of the roll", set.Size, set.RollRevision)
 	case e.record.ElectorateNow().Size > roll.GetSize():
 		c.find(BrokenRule, "the contest has more voters than its roll")
+	case e.record.VotersLeft > set.GetSize():
+		c.find(BrokenRule, "the contest cannot have %d voters left, which is more than its size", e.record.VotersLeft)
 	}
 }
 
-// checkFall holds a contest's last size to the links that were ended for it, each of which may be that of one who was moved out.
-func (r *rollReader) checkFall(changes []rollChange) {
-	set, least := r.record.ElectorateNow(), int64(r.record.Spec().GetElectorate().GetSize())
+// checkVotersLeft holds those who were moved out of a contest to the links that had been ended for it.
+func (r *rollReader) checkVotersLeft(changes []rollChange) {
+	set, left, ended := r.record.ElectorateNow(), r.record.VotersLeft, 0
 	for _, change := range changes {
-		if r.record.Edition >= genesis.SixthEdition && change.guarded && change.Revision <= set.RollRevision {
-			least -= int64(len(change.Generations))
+		if change.guarded && change.Revision <= set.RollRevision {
+			ended += len(change.Generations)
 		}
 	}
-	if int64(set.Size) < least {
-		r.check.find(BrokenRule, "the electorate cannot be %d at revision %d of the roll, since too few were moved out", set.Size, set.RollRevision)
+	if left > 0 && left < records.FewestLeft(set.Size, uint32(ended)) {
+		r.check.find(BrokenRule, "the contest cannot have %d of %d voters left, since %d links were ended for it", left, set.Size, ended)
 	}
 }
 
-// allOfContestVoted is asked at a move. The record has only the first and the last size, and none below the
-// first counts. So before the last was given, all that can be asked is that there were ballots for the first.
+// allOfContestVoted is asked at a move. The record has only the first and the last size, and a size never
+// falls. So before the last was given, all that can be asked is that there were ballots for the first.
 func (r *replay) allOfContestVoted(atMs int64) bool {
 	spec, counted := r.record.Spec(), r.record.ElectorateNow()
 	revision := min(uint64(r.changed), r.record.GetFinal().GetRoll().GetRevision())
@@ -48,24 +49,17 @@ func (r *replay) allOfContestVoted(atMs int64) bool {
 	return records.AllOfContestVoted(spec, counted, revision, r.turnout.Ballots)
 }
 
-// A loggedElectorate is an open contest's last size. How far it may fall is for the poll's own audit to say.
-type loggedElectorate struct {
-	*api.ElectorateSet
-	mayFall bool
-}
-
 // followElectorate holds each size in the whole log to the one before, and a contest's end to the last.
 func (r *logReader) followElectorate(event evidence.Event) {
 	id, set, final := event.GetJob(), event.GetElectorateSet(), event.GetFinal()
 	last, isContest := r.electorates[id]
 	switch electorate := event.GetRequested().GetSpec().GetElectorate(); {
 	case electorate != nil:
-		first := &api.ElectorateSet{RollRevision: event.GetRequested().Spec.RollRevision, Size: electorate.Size}
-		r.electorates[id] = loggedElectorate{first, event.GetJobEdition() >= genesis.SixthEdition}
-	case set != nil && (!isContest || set.RollRevision <= last.RollRevision || (set.Size < last.Size && !last.mayFall)):
+		r.electorates[id] = &api.ElectorateSet{RollRevision: event.GetRequested().Spec.RollRevision, Size: electorate.Size}
+	case set != nil && (!isContest || set.RollRevision <= last.RollRevision || set.Size < last.Size):
 		r.find(BrokenRule, "event %d: poll %d cannot have %d voters at revision %d of its roll", event.Index, id, set.Size, set.RollRevision)
 	case set != nil:
-		r.electorates[id] = loggedElectorate{set, last.mayFall}
+		r.electorates[id] = set
 	case final != nil && isContest:
 		delete(r.electorates, id)
 		ended := final.GetRoll().GetElectorate()

@@ -12,6 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/resultview"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -45,7 +46,7 @@ func (s *rowSite) northernContest(t *testing.T) *rowPoll {
 	if _, err := organiser.CloseNow(ctx, s.Treasury, p.ID); api.ReasonOf(err) != api.Reason_REASON_INVALID_JOB {
 		t.Errorf("closing on an old count gives %v", err)
 	}
-	must(0, organiser.SetElectorate(ctx, s.Treasury, s.registrar, p.ID, 1, 4))
+	must(0, organiser.SetElectorate(ctx, s.Treasury, s.registrar, p.ID, 1, 4, 4))
 	p.cast(p.first(organising.Voter{Serial: 40}, 2))
 	p.Closes = time.UnixMilli(must(organiser.CloseNow(ctx, s.Treasury, p.ID)).ClosesMs())
 	return p
@@ -131,9 +132,9 @@ func TestAContestFromWhichAMemberWasMoved(t *testing.T) {
 		p.cast(p.first(organising.Voter{}, 0))
 		s.changeRoll(&api.ChangeRoll{Roll: roll.Id}, 19)
 		s.changeRoll(&api.ChangeRoll{Roll: roll.Id, Follows: 1, UnlessVotedIn: []uint64{p.ID}}, 20)
-		must(0, organiser.SetElectorate(ctx, s.Treasury, s.registrar, p.ID, 2, 3))
-		if voters := resultview.Summarize(p.Result().Job).Voters; voters != 3 {
-			t.Errorf("it has %d voters", voters)
+		must(0, organiser.SetElectorate(ctx, s.Treasury, s.registrar, p.ID, 2, 4, 3))
+		if job := p.Result().Job; resultview.Summarize(job).Voters != 3 || job.Final.Roll.Electorate.Size != 4 {
+			t.Errorf("it has %d voters, and its end has %v", resultview.Summarize(job).Voters, job.Final.Roll)
 		}
 		p.archive, _ = p.export(s.Client)
 		if report := must(audit.Log(s.Context(), s.Client, nil)); len(report.Findings) > 0 {
@@ -143,16 +144,24 @@ func TestAContestFromWhichAMemberWasMoved(t *testing.T) {
 	if t.Failed() {
 		return
 	}
-	recount := func(revision uint64, size uint32) func(*history) {
+	recount := func(revision uint64, size, left uint32) func(*history) {
 		return func(h *history) {
-			h.recount(&api.ElectorateSet{TimeMs: h.job.Final.Roll.Electorate.TimeMs, RollRevision: revision, Size: size})
+			set := h.job.Final.Roll.Electorate
+			set.RollRevision, set.Size = revision, size
+			w := &api.Write{Action: &api.Write_SetElectorate{SetElectorate: &api.SetElectorate{Job: h.ID, Registrar: h.job.Spec().Registrar, RollRevision: revision, Size: size}}}
+			signed := must(records.SignWriteWith(h.site.registrar, h.site.Genesis.ID(), time.UnixMilli(set.TimeMs), records.NewNonceOfVotersLeft(left), w))
+			h.seal().Signed, h.seal().VotersLeft = []*api.Signed{records.Abridge(signed.Signer, w, signed.Signature)}, left
 		}
 	}
 	g, d := p.site.Genesis, &docket{dir: t.TempDir()}
 	for told, l := range map[string]lie[*history]{
-		"nothing":                {"", "", func(*history) {}},
-		"a fall of two":          {audit.BrokenRule, "electorate cannot be 2", recount(2, 2)},
-		"a fall before the move": {audit.BrokenRule, "electorate cannot be 3", recount(1, 3)},
+		"nothing":                     {"", "", recount(2, 4, 3)},
+		"two moved out":               {audit.BrokenRule, "cannot have 2 of 4 voters left", recount(2, 4, 2)},
+		"one moved out too soon":      {audit.BrokenRule, "cannot have 3 of 4 voters left", recount(1, 4, 3)},
+		"more left than its size":     {audit.BrokenRule, "cannot have 5 voters left", recount(2, 4, 5)},
+		"a size that fell":            {audit.BrokenRule, "electorate cannot be 3", recount(2, 3, 0)},
+		"a number that nobody signed": {audit.Unsigned, "voters left", func(h *history) { h.seal().VotersLeft = 4 }},
+		"a number left out":           {audit.Unsigned, "voters left", func(h *history) { h.seal().VotersLeft = 0 }},
 	} {
 		t.Run(told, func(t *testing.T) {
 			h := p.history()

@@ -205,7 +205,7 @@ func (h *history) sign() fstest.MapFS {
 	}
 	checkpoint := checkpointtest.Sign(h.site.Genesis, log.Head(), keys...)
 	g := &forgery{files: maps.Clone(h.top)}
-	h.job.Leaves, h.job.Turnout, h.job.Edition, h.job.GatewaysServed = nil, h.job.Final.Turnout, 0, 0
+	h.job.Leaves, h.job.Turnout, h.job.Edition, h.job.GatewaysServed, h.job.VotersLeft = nil, h.job.Final.Turnout, 0, 0, 0
 	for i, e := range h.entries {
 		switch proof := log.Prove(checkpoint, uint64(i)); {
 		case evidence.IsMilestone(e.Event):

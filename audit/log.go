@@ -94,7 +94,7 @@ type logReader struct {
 	jobs  map[uint64]*api.Job
 	rolls map[uint64]*loggedRoll
 	// electorates has the last size of each open contest.
-	electorates map[uint64]loggedElectorate
+	electorates map[uint64]*api.ElectorateSet
 	// spent has the writes that have cost their authors money, or moved a close.
 	spent map[[sha256.Size]byte]bool
 	// settings are those in force, and amendments counts the changes to them.
@@ -107,7 +107,7 @@ func newLogReader(g *genesis.Genesis, network *evidence.Network) *logReader {
 	return &logReader{
 		genesis: g, network: network.In(network.Eras().All()[0]), settings: g.Settings,
 		jobs: map[uint64]*api.Job{}, rolls: map[uint64]*loggedRoll{}, spent: map[[sha256.Size]byte]bool{},
-		electorates: map[uint64]loggedElectorate{},
+		electorates: map[uint64]*api.ElectorateSet{},
 	}
 }
 
@@ -128,7 +128,7 @@ func (r *logReader) read(event evidence.Event) {
 	switch requested := event.GetRequested(); {
 	case requested != nil:
 		spec := &api.JobSpec{Registrar: requested.GetSpec().GetRegistrar()}
-		r.jobs[event.GetJob()] = &api.Job{Requested: &api.Requested{Requester: requested.Requester, Spec: spec, Gateways: requested.Gateways}}
+		r.jobs[event.GetJob()] = &api.Job{Edition: event.JobEdition, Requested: &api.Requested{Requester: requested.Requester, Spec: spec, Gateways: requested.Gateways}}
 	case job != nil && event.GetDrawn() != nil:
 		job.Drawn = event.GetDrawn()
 	case job != nil && event.GetFinal() != nil:

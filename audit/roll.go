@@ -148,7 +148,7 @@ func (r *rollReader) conclude() {
 		r.check.find(NotInLog, "the roll is not shown whole, from its making to revision %d", claimed.GetRevision())
 		return
 	}
-	r.checkFall(changes)
+	r.checkVotersLeft(changes)
 	size, raised := r.history.made.Size, uint64(0)
 	isVacant := map[uint32]bool{} // from the request on
 	atClose := map[uint32]uint32{}

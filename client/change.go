@@ -173,7 +173,7 @@ func (r *StandingRoll) unsealedPolls(ctx context.Context) (openPolls, error) {
 }
 
 func isSameAccount(a, b *api.Job) bool {
-	return a.Stage == b.Stage && a.ClosesMs() == b.ClosesMs() && proto.Equal(a.Spec(), b.Spec()) && proto.Equal(a.ElectorateNow(), b.ElectorateNow())
+	return a.Stage == b.Stage && a.ClosesMs() == b.ClosesMs() && proto.Equal(a.Spec(), b.Spec()) && proto.Equal(a.ElectorateLeft(), b.ElectorateLeft())
 }
 
 func (r *StandingRoll) unsealedAt(ctx context.Context, g *inner.Gateway) (unsealed openPolls, _ error) {

@@ -11,13 +11,13 @@ A poll's record proves its edition, as before. So a client can demand of a poll 
 
 - [Nobody votes in two constituencies](bugs/one-gateway-let-a-voter-move.md#a-program-that-has-shown-no-list), in any contest that is open in edition 6. The refusal is `Revoked`, so 4.0 reads its proof.
 - No rule, but a promise: [replicas sign a roll's list of polls](bugs/liar-hides-a-voters-poll.md), and a voter's program demands that for a poll of edition 6.
-- [A contest's size may fall](bugs/contest-size-never-falls.md), if it was requested under edition 6. `Roll.may_fall_by` is in its record until the seal, and in no leaf.
+- [A contest says how many voters it has left](bugs/contest-size-never-falls.md), if it was requested under edition 6. `Roll.voters_left` and `Roll.ended_links` are in its record until the seal, and then the first is beside the seal.
 
 ## Tests that changed
 
 | Test | Why |
 |---|---|
-| `TestEdition5`, and the shards' wait for edition 5 | Their networks go on to edition 6 by themselves, so they ask for 5 or later |
-| The outside check's `rolling` | It now wants the log to end in edition 6 |
-| `TestChangesOfTheRollKeepEachContestRight`, `TestAnElectionOfSeveralContests`, and the seeded elections' model | They had the sizes that never fell, and now want the true ones |
+| `TestEdition5`, and the shards' wait for edition 5 | Their networks go on to edition 6 by themselves, so they ask for 5 or later. That left the first with no poll of edition 5, so it now tells each lie in both |
+| The outside check's `rolling` | It now wants the log to end in edition 6. A poll must still take votes on both sides of edition 5's start |
+| `TestChangesOfTheRollKeepEachContestRight`, `TestAnElectionOfSeveralContests`, and the seeded elections' model | They counted those who were moved out, and now want the true turnout |
 | The expected failure of a link in another group | It wanted the link refused, which no program can do. Its successor wants the second ballot refused |

@@ -202,7 +202,7 @@ func openPolls(tx *store.Tables, front *Poll, seen sighting) (open []rollchange.
 		return nil, err
 	}
 	for _, p := range append(known, unknown...) {
-		o := rollchange.OpenPoll{ID: p.ID, Number: p.Number, Spec: p.Job.Spec(), Admitted: p.Admitted, Counted: p.Job.ElectorateNow().Size, LacksTurnout: p.LacksTurnout(), InMeeting: p.InMeeting}
+		o := rollchange.OpenPoll{ID: p.ID, Number: p.Number, Spec: p.Job.Spec(), Admitted: p.Admitted, Counted: p.Job.ElectorateLeft().Size, LacksTurnout: p.LacksTurnout(), InMeeting: p.InMeeting}
 		o.LacksHistory, o.HasClosed, o.Cast = p.LacksHistory(), !time.Now().Before(p.Closes()), seen.cast[p.Number]
 		o.LacksTurnout = o.LacksTurnout || p.ID == "" // the store has marked nobody in a poll that it does not know
 		if o.Spec.GetElectorate() != nil {

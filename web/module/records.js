@@ -88,7 +88,8 @@ export function rollSizeOf(job) {
   const { roll, rollBeginsEmpty, rollSize, maxVoters, electorate: requested } = job.requested.spec;
   const { size = roll || rollBeginsEmpty ? 0 : (rollSize ?? maxVoters), vacant = 0, electorate = requested } = job.final?.roll ?? job.roll ?? {};
   const { ballots = 0 } = job.final?.turnout ?? job.turnout ?? {};
-  return electorate ? Math.max(electorate.size, ballots) : Math.max(size - vacant, Math.min(ballots, size));
+  const left = job.votersLeft || (!job.final && job.roll?.votersLeft);
+  return electorate ? Math.max(left || electorate.size, ballots) : Math.max(size - vacant, Math.min(ballots, size));
 }
 
 const stageRanks = { Drawing: 0, KeyGen: 1, Voting: 2, Decrypting: 3, Complete: 4, Failed: 4 };

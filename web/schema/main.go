@@ -41,7 +41,7 @@ var wanted = []struct {
 	{new(api.ChangeRoll), whole},
 	{new(api.RollMade), "roll"},
 	{new(api.VoterRoll), "id registrar size listDigest breakdowns"},
-	{new(api.Event), "job requested drawn keyed carried moved sealed closed final payment unlocked batch bundled refused revoked rollMade rollChanged leftInLine amended era signed operator jobEdition gatewaysServed"},
+	{new(api.Event), "job requested drawn keyed carried moved sealed closed final payment unlocked batch bundled refused revoked rollMade rollChanged leftInLine amended era signed operator jobEdition gatewaysServed votersLeft"},
 	{new(api.Operator), "identity away left"},
 	{new(api.Era), whole},
 	{new(api.Era_Signature), whole},

@@ -62,6 +62,7 @@ async function audit(network, log, record, source, { quick, receipt, paper }) {
   restoreLeftInLine(record, proved);
   poll.edition = proved?.events.requested.jobEdition ?? 0;
   poll.gatewaysServed = proved?.events.sealed?.gatewaysServed ?? 0;
+  poll.votersLeft = proved?.events.sealed?.votersLeft ?? 0;
   const report = new Report();
   const run = (name, check) => report.check(name, () => check(poll, report));
 

@@ -172,7 +172,7 @@ func settledIn(job, proved *api.Job) *api.Job {
 	settled := &api.Job{
 		Id: job.Id, Stage: job.Stage, Leaves: job.Leaves,
 		Requested: job.Requested, Drawn: job.Drawn, Keyed: job.Keyed, Sealed: job.Sealed, Closed: job.Closed, Final: job.Final, Payment: job.Payment,
-		Moves: job.Moves, Carried: job.Carried, Edition: job.Edition, GatewaysServed: job.GatewaysServed,
+		Moves: job.Moves, Carried: job.Carried, Edition: job.Edition, GatewaysServed: job.GatewaysServed, VotersLeft: job.VotersLeft,
 	}
 	if job.Stage == api.Stage_STAGE_PUBLISHING {
 		settled.Stage = api.Stage_STAGE_DECRYPTING

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -31,6 +32,9 @@ type deed struct {
 func (n *Network) CheckAuthors(job *api.Job, event *api.Event) (int, error) {
 	if amendment := event.GetAmended(); amendment != nil {
 		return len(amendment.Signatures), n.checkAmendment(amendment)
+	}
+	if event.GetSealed() != nil && event.VotersLeft != signedVotersLeft(job, event) {
+		return 0, fmt.Errorf("the number of voters left is %w", ErrUnsigned)
 	}
 	deeds, signatures := deedsOf(job, event), event.GetSigned()
 	if operator := event.GetOperator(); operator != nil {
@@ -141,6 +145,14 @@ func rollChangeDeed(changed *api.RollChanged, payer []byte) deed {
 func electorateDeed(id uint64, registrar []byte, set *api.ElectorateSet, event *api.Event) deed {
 	write := &api.SetElectorate{Job: id, Registrar: registrar, RollRevision: set.GetRollRevision(), Size: set.GetSize()}
 	return deed{what: "the size of the electorate", author: at(event.Signed, 0).GetSigner(), write: &api.Write{Action: &api.Write_SetElectorate{SetElectorate: write}}}
+}
+
+// signedVotersLeft returns what must be beside a seal, going by its SetElectorate.
+func signedVotersLeft(job *api.Job, seal *api.Event) uint32 {
+	if job.GetEdition() < genesis.SixthEdition {
+		return 0
+	}
+	return records.VotersLeftIn(at(seal.Signed, 0).GetNonce())
 }
 
 func custodyDeed(c *api.Custody) deed {

@@ -26,6 +26,6 @@ func CopyRecord(r *api.Job) *api.Job {
 	return &api.Job{
 		Id: r.Id, Stage: r.Stage, Edition: r.Edition, Leaves: slices.Clip(r.Leaves), Turnout: r.Turnout, Dealings: r.Dealings, Shares: r.Shares,
 		Requested: r.Requested, Drawn: r.Drawn, Keyed: r.Keyed, Carried: r.Carried, Moves: slices.Clip(r.Moves), Sealed: r.Sealed, Closed: r.Closed,
-		Final: r.Final, Payment: r.Payment, GatewaysServed: r.GatewaysServed,
+		Final: r.Final, Payment: r.Payment, GatewaysServed: r.GatewaysServed, VotersLeft: r.VotersLeft,
 	}
 }

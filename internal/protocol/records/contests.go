@@ -83,7 +83,6 @@ func MeetsLimitsOf(limits []*api.Electorate_Limit, groupCounts disclosure.Breakd
 
 // AllOfContestVoted reports whether a contest has a ballot from each of its voters, and nobody can change theirs. The
 // roll may have gained one since the registrar last counted them, so that count must be of its present revision.
-// A size below the request's counts as that, or the registrar could close the contest on those who have yet to vote.
 func AllOfContestVoted(spec *api.JobSpec, counted *api.ElectorateSet, rollRevision uint64, ballots uint32) bool {
-	return spec.GetChanges() == 0 && counted.GetRollRevision() == rollRevision && ballots >= max(counted.GetSize(), spec.GetElectorate().GetSize())
+	return spec.GetChanges() == 0 && counted.GetRollRevision() == rollRevision && ballots >= counted.GetSize()
 }

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
 // worldOfSixth is [worldOfContests] in edition 6.
@@ -97,34 +99,54 @@ func TestOnlyEdition6LooksAtOtherContests(t *testing.T) {
 	w.wantSealedContests(1)
 }
 
-func TestAContestsSizeFallsOnlyByTheLinksThatWereEndedForIt(t *testing.T) {
+func TestAContestLosesOnlyAsManyVotersAsLinksWereEndedForIt(t *testing.T) {
 	w := worldOfContests(t, 5)
 	ofFour := func() *api.JobSpec {
 		spec := w.contest()
 		spec.Electorate.Size = 4
 		return spec
 	}
+	leaving := func(id, revision uint64, left uint32) *rulespb.Command {
+		command, nonce := w.setElectorate(id, revision, 4), records.NewNonceOfVotersLeft(left)
+		command.GetWrite().Write.Nonce = nonce[:]
+		return command
+	}
+	wantVoters := func(id uint64, want uint32) {
+		t.Helper()
+		if job := w.disk.job(id); job.Voters() != want || job.ElectorateNow().Size != 4 {
+			t.Errorf("poll %d has %d voters, and %v; want %d of 4", id, job.Voters(), job.Roll, want)
+		}
+	}
 	old := w.keyed(ofFour())
 	w.must(beginEdition(rules.SixthEdition))
 	id, cancelled := w.keyed(ofFour()), w.keyed(ofFour())
 	w.must(w.changeRoll("alice", raising(1, 0, 7, 1)))
-	w.expectRefusal(w.setElectorate(id, 1, 3), "InvalidJob")
+	w.expectRefusal(leaving(id, 1, 3), "InvalidJob")
 	w.must(w.changeRoll("alice", raising(1, 1, 8, 1, old, id, id, cancelled)))
-	w.expectRefusal(w.setElectorate(old, 2, 3), "InvalidJob")
-	w.expectRefusal(w.setElectorate(id, 2, 2), "InvalidJob")
-	w.must(w.setElectorate(id, 2, 3))
+	w.must(leaving(old, 2, 3))
+	wantVoters(old, 4)
+	w.expectRefusal(w.setElectorate(id, 2, 3), "InvalidJob")
+	w.expectRefusal(leaving(id, 2, 2), "InvalidJob")
+	w.expectRefusal(leaving(id, 2, 5), "InvalidJob")
+	w.must(leaving(id, 2, 3))
+	w.must(leaving(cancelled, 2, 3))
 	w.must(w.changeRoll("alice", raising(1, 2, 9, 1)))
-	w.expectRefusal(w.setElectorate(id, 3, 2), "InvalidJob")
-	w.must(w.changeRoll("alice", raising(1, 3, 10, 1, id)))
-	w.must(w.setElectorate(id, 4, 3))
+	wantVoters(id, 3)
+	w.expectRefusal(leaving(id, 3, 2), "InvalidJob")
+	w.must(leaving(id, 3, 3))
 
-	// The ended links need not have been of its members, so a fall brings no early close nearer.
+	// The ended links need not have been of its members, so they bring no early close nearer.
 	w.expectVerdicts(w.bundle("a", rowIn(id, 1, seniorNorth), rowIn(id, 2, seniorNorth), rowIn(id, 3, seniorEast)), "", "", "")
 	w.expectRefusal(w.move(id, 1, 5*time.Second), "InvalidJob")
 
 	w.must(w.cancel("alice", cancelled))
 	w.passTo(id, time.Second, "a", "b")
-	if job := w.decrypt(id); job.Voters() != 3 || job.Final.Roll.MayFallBy+w.disk.job(cancelled).Final.Roll.MayFallBy != 0 {
-		t.Errorf("it ends with %v, and the other with %v", job.Final.Roll, w.disk.job(cancelled).Final.Roll)
+	w.decrypt(id)
+	wantVoters(id, 3)
+	wantVoters(cancelled, 4)
+	for _, job := range []*api.Job{w.disk.job(id), w.disk.job(cancelled)} {
+		if roll := job.Final.Roll; roll.EndedLinks+roll.VotersLeft != 0 {
+			t.Errorf("the end of poll %d has fields that version 4.0 faults: %v", job.Id, roll)
+		}
 	}
 }

@@ -217,8 +217,8 @@ function assemble(id, all) {
 
   const record = { id, leaf: Number(events[0].index), stage: course[passed.at(-1)], ...Object.fromEntries(expected.map((name, i) => [name, events[i][name]])) };
   if (events[0].jobEdition) record.edition = events[0].jobEdition;
-  const served = events.find(({ sealed }) => sealed)?.gatewaysServed;
-  if (served) record.gatewaysServed = served;
+  const seal = events.find(({ sealed }) => sealed);
+  for (const name of ["gatewaysServed", "votersLeft"]) if (seal?.[name]) record[name] = seal[name];
   addMoves(record, all);
   if (!record.final) return record;
   const { failure } = record.final;

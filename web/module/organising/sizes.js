@@ -30,6 +30,14 @@ export function owedCount(wanted, last, revision, least) {
   return { rollRevision: present, size: Math.max(wanted.size || last.size, least) };
 }
 
+/** A size never falls, so its write's nonce says how many have not been moved out: "Contests" in docs/formats-3.md. @param {number} voters */
+function nonceOfVotersLeft(voters) {
+  const nonce = crypto.getRandomValues(new Uint8Array(16));
+  const { written } = new TextEncoder().encodeInto("leftwith", nonce);
+  new DataView(nonce.buffer).setUint32(written, voters);
+  return nonce;
+}
+
 /** It is free, and safe to repeat. @type {(writer: Writer, registrar: Uint8Array, sizes: Sizes, options?: Retrying) => Promise<unknown>} */
 export function setSizes(writer, registrar, { revision, voters, mayFall }, options) {
   /** @type {(id: number, size: number, tries?: number) => Promise<void>} */
@@ -37,12 +45,16 @@ export function setSizes(writer, registrar, { revision, voters, mayFall }, optio
     if ((await openingOf(writer, id, options)).stage !== "Voting") return;
     const accounts = await writer.readTwo(async (call) => {
       const { job } = await call("GetJob", { id });
-      const last = lastCount(job.requested.spec, job.roll?.electorate);
-      return owedCount({ rollRevision: revision, size }, last, Number(job.roll?.revision ?? 0), last.size - ((mayFall && job.roll?.mayFallBy) || 0));
+      const { electorate, votersLeft, endedLinks = 0, revision: present = 0 } = job.roll ?? {};
+      const whole = lastCount(job.requested.spec, electorate);
+      const last = { ...whole, size: votersLeft || whole.size };
+      const count = owedCount({ rollRevision: revision, size }, last, Number(present), mayFall ? Math.max(whole.size - endedLinks, 1) : last.size);
+      return count && { rollRevision: count.rollRevision, size: Math.max(whole.size, count.size), left: count.size };
     }, options);
     const owed = accounts.find(Boolean);
     if (!owed) return;
-    await writer.make({ setElectorate: { job: id, registrar: toHex(getPublicKey(registrar)), ...owed } }, options, registrar)
+    const { left, ...set } = owed;
+    await writer.make({ setElectorate: { job: id, registrar: toHex(getPublicKey(registrar)), ...set } }, options, registrar, left < set.size ? nonceOfVotersLeft(left) : undefined)
       .catch((error) => (error.reason === "Stale" && tries > 1 ? setSize(id, size, tries - 1) : Promise.reject(error)));
   };
   // These say that it is set already, or a later change sets it, or the contest is not open.

@@ -56,6 +56,12 @@ function expectedWrites(record, events) {
   };
 }
 
+/** Gives the number that a SetElectorate's nonce may have: "Contests" in docs/formats-3.md. @param {Uint8Array} [nonce] */
+function votersLeftIn(nonce) {
+  const mark = new TextEncoder().encode("leftwith");
+  return nonce?.length === 16 && equal(nonce.subarray(0, mark.length), mark) ? new DataView(nonce.buffer, nonce.byteOffset).getUint32(mark.length) : 0;
+}
+
 export async function checkAuthors(poll) {
   const { network } = poll;
   const { events, record } = await poll.proved();
@@ -73,6 +79,7 @@ export async function checkAuthors(poll) {
     authored(wrote(network, write, write?.signer, action) && agreed(network, write, write.signer, action, spec.registrar), "the registrar did not agree to the size of the electorate");
     count++;
   }
+  authored(poll.votersLeft === (poll.edition >= 6 ? votersLeftIn(events.sealed?.signed[0]?.nonce) : 0), "the registrar did not agree to the number of voters left");
   for (const { leftInLine, signed: writes } of await poll.notes()) {
     const action = { countLine: { job: record.id, ballots: leftInLine.ballots } };
     authored(wrote(network, writes[0], record.requested.gateways[leftInLine.gateway]?.key, action), "a gateway did not sign its count of its line");

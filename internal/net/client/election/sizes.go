@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // A change of a roll is one write, and each open contest's size is another. So the sizes are worked out first, and are kept
@@ -67,13 +68,14 @@ func setSize(ctx context.Context, c *organising.Client, payer, registrar ed25519
 	if err != nil || job.Stage > api.Stage_STAGE_VOTING {
 		return err
 	}
-	least := job.ElectorateNow().Size
+	size, last := job.ElectorateNow().Size, job.ElectorateLeft()
+	least := last.Size
 	if mayFall {
-		least = job.LeastElectorate()
+		least = records.FewestLeft(size, job.GetRoll().GetEndedLinks())
 	}
-	owed := Owed(wanted, job.ElectorateNow(), job.GetRoll().GetRevision(), least)
+	owed := Owed(wanted, last, job.GetRoll().GetRevision(), least)
 	if owed == nil {
 		return nil
 	}
-	return c.SetElectorate(ctx, payer, registrar, id, owed.RollRevision, owed.Size)
+	return c.SetElectorate(ctx, payer, registrar, id, owed.RollRevision, max(size, owed.Size), owed.Size)
 }

@@ -32,11 +32,15 @@ func Limits(breakdowns []*api.Breakdown, admitted map[string][]string) (limits [
 	return limits, nil
 }
 
-// SetElectorate says how many have been in a contest at any time up to the present revision of its roll, less those moved out, and returns
-// once the log shows that. It is refused as Stale if the roll has changed again, or a size has been given for this revision.
-func (c *Client) SetElectorate(ctx context.Context, payer, registrar ed25519.PrivateKey, id, rollRevision uint64, size uint32) error {
+// SetElectorate says how many have been in a contest at any time up to the present revision of its roll, and how many of them have not been
+// moved out. It returns once the log shows that. It is refused as Stale if the roll has changed again, or a size has been given for this revision.
+func (c *Client) SetElectorate(ctx context.Context, payer, registrar ed25519.PrivateKey, id, rollRevision uint64, size, left uint32) error {
+	nonce := records.NewNonce()
+	if left < size {
+		nonce = records.NewNonceOfVotersLeft(left)
+	}
 	set := &api.SetElectorate{Job: id, Registrar: registrar.Public().(ed25519.PublicKey), RollRevision: rollRevision, Size: size}
-	signed, err := c.Countersign(ctx, payer, registrar, records.NewNonce(), &api.Write{Action: &api.Write_SetElectorate{SetElectorate: set}})
+	signed, err := c.Countersign(ctx, payer, registrar, nonce, &api.Write{Action: &api.Write_SetElectorate{SetElectorate: set}})
 	if err != nil {
 		return err
 	}

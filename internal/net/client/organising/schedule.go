@@ -181,10 +181,10 @@ func CheckEarlyClose(job *api.Job, closes time.Time) error {
 	switch isEarly := closes.UnixMilli() < earliest; {
 	case isEarly && (spec.GetChanges() > 0 || spec.GetRollBeginsEmpty() || spec.GetVersion() == 0):
 		return api.Refuse(invalid, "voters were promised that poll %d stays open until %s", job.GetId(), zoned(earliest))
+	case isEarly && ballots < counted.Size && job.ElectorateLeft().Size < counted.Size:
+		return api.Refuse(invalid, "members have been moved out of poll %d, so it stays open until %s, as its voters were promised", job.GetId(), zoned(earliest))
 	case isEarly && ballots < cmp.Or(counted.Size, job.RollSize()):
 		return api.Refuse(invalid, "voters were promised that poll %d stays open until %s, unless everybody has voted", job.GetId(), zoned(earliest))
-	case isEarly && ballots < spec.GetElectorate().GetSize():
-		return api.Refuse(invalid, "members have been moved out of poll %d, so it stays open until %s, as its voters were promised", job.GetId(), zoned(earliest))
 	case isEarly && spec.GetElectorate() != nil && counted.RollRevision != job.GetRoll().GetRevision():
 		return api.Refuse(invalid, "the roll of poll %d has changed since its voters were counted, so it cannot close early until they are counted again", job.GetId())
 	case ballots < spec.GetMinBallots():

@@ -46,21 +46,22 @@ export function checkElectorate(poll) {
   const { spec, record } = poll;
   const { roll } = record.final;
   rule(electorateOf(poll).size <= (roll?.size ?? 0), "the contest has more voters than its roll");
+  rule(poll.votersLeft <= (roll?.electorate?.size ?? 0), "the contest has more voters left than its size");
   if (!roll?.electorate) return;
   const { timeMs, rollRevision, size } = roll.electorate;
   rule(spec.electorate && record.sealed && timeMs >= record.keyed.timeMs && timeMs < poll.closesMs, "an electorate was set while there was no open contest");
-  rule(rollRevision > spec.rollRevision && rollRevision <= roll.revision && size > 0, "the later electorate is of the wrong revision, or is empty");
+  rule(rollRevision > spec.rollRevision && rollRevision <= roll.revision && size >= spec.electorate.size, "the later electorate is of the wrong revision, or is smaller");
 }
 
 /**
- * From edition 6 a size may fall by one for each link that was ended before its voter had voted.
+ * No more were moved out of a contest than had their links ended before they had voted in it.
  * @type {(poll: Poll, changes: {guarded: boolean, rollChanged: {revision: bigint, generations: unknown[]}}[]) => void}
  */
-export function checkFall(poll, changes) {
+export function checkVotersLeft(poll, changes) {
   const { size, rollRevision } = electorateOf(poll);
-  const ending = changes.filter(({ guarded, rollChanged }) => poll.edition >= 6 && guarded && rollChanged.revision <= rollRevision);
+  const ending = changes.filter(({ guarded, rollChanged }) => guarded && rollChanged.revision <= rollRevision);
   const ended = ending.reduce((sum, { rollChanged }) => sum + rollChanged.generations.length, 0);
-  rule(size + ended >= (poll.spec.electorate?.size ?? 0), "the later electorate is smaller by more than were moved out");
+  rule(poll.votersLeft === 0 || poll.votersLeft + ended >= size, "more were moved out of the contest than had their links ended");
 }
 
 /**
@@ -70,5 +71,5 @@ export function checkFall(poll, changes) {
 export function allOfContestVoted(poll, { timeMs, revision, ballots }) {
   const last = electorateOf(poll);
   if (last.timeMs !== undefined && last.timeMs >= timeMs) return ballots >= poll.spec.electorate.size;
-  return last.rollRevision === revision && ballots >= Math.max(last.size, poll.spec.electorate.size);
+  return last.rollRevision === revision && ballots >= last.size;
 }

@@ -53,7 +53,7 @@ export async function checkPaper(poll, file) {
       need(!(contests.length === 1 ? roll?.vacantAtClose : roll?.vacant)?.has(serial), `voter number ${serial} was no member's at the close`);
     }
     const weights = members.filter(({ cell }) => inElectorate(spec, cell)).map(({ weight }) => (spec.unweighted ? 1n : weight < spec.maxWeight ? weight : spec.maxWeight));
-    need(weights.length <= Math.max(0, (spec.electorate ? electorateOf(poll).size : size - vacant) - poll.turnout.ballots), "it strikes off more voters than the poll has left");
+    need(weights.length <= Math.max(0, (spec.electorate ? poll.votersLeft || electorateOf(poll).size : size - vacant) - poll.turnout.ballots), "it strikes off more voters than the poll has left");
     need(own.ballots <= weights.length, "it has more papers than voters");
     weights.sort((a, b) => Number(a - b));
     const [least, most] = [sum(weights.slice(0, own.ballots)), sum(weights.slice(weights.length - own.ballots))];

@@ -4,7 +4,7 @@ import { parse, same } from "../../log/protobuf.js";
 import { agreed, keptAction, wrote } from "../authors.js";
 import { onlyEvent } from "../record.js";
 import { blame, requiring } from "../report.js";
-import { checkFall } from "./contest.js";
+import { checkVotersLeft } from "./contest.js";
 import { rollId } from "./request.js";
 
 /** @import { Leaf, Message } from "../../log/types.js" */
@@ -160,6 +160,6 @@ export async function provedRoll(poll) {
 /** @param {Poll} poll */
 export async function checkRoll(poll) {
   const { changes } = await poll.roll();
-  checkFall(poll, changes);
+  checkVotersLeft(poll, changes);
   return `the registrar agreed to each of the roll's ${changes.length} changes`;
 }
