@@ -18,6 +18,9 @@ const (
 	mostAhead, mostAheadOfOne = 128 << 20, 4 << 20
 	// mostAheadOfMany is for one that carries many voters, whose stubs come behind others' uploads. It is more than HTTP/2's window lets them send.
 	mostAheadOfMany = 20 << 20
+	// mostSorted takes the place of mostAhead for connections whose stubs wait aside. It holds half a million. Once it is
+	// full, uploads and hang-ups lie unread behind stubs, which are then served though they are moot. So the crowd only grows.
+	mostSorted = 512 << 20
 	// aheadEvery is how often a connection that has fallen behind is read ahead, and so how exact its dates are.
 	aheadEvery = 10 * time.Millisecond
 	// aheadInLine is how often one voter's is, while it waits for a turn. A voter is owed a receipt if they were that early.
@@ -211,6 +214,10 @@ func (r *reader) countRead() (as precedence, needsTurn bool) {
 	return inOrder, true
 }
 
+// endVisit has the next turn follow those of the caller's other connections. A stub has no claim to a whole visit: with
+// hundreds of connections full of them, an upload that has passed those of its own would wait seconds behind all the others'.
+func (r *reader) endVisit() { r.visitEnds = min(r.visitEnds, r.reads) }
+
 func (r *reader) beginTurn() {
 	r.turnEnds, r.lapses = min(r.reads+readsPerTurn-1, r.visitEnds), time.Now().Add(turnLasts)
 }
@@ -303,11 +310,14 @@ func (c *Conn) readAhead() {
 
 // mayReadAhead and chargeAhead need c.mu held.
 func (c *Conn) mayReadAhead() bool {
-	most := mostAheadOfOne
+	most, mostOfAll := mostAheadOfOne, int64(mostAhead)
 	if c.carriesMany() {
 		most = mostAheadOfMany
 	}
-	return c.aheadSize < most && c.listener.input.ahead.Load() < mostAhead
+	if c.sorter.Load() != nil {
+		mostOfAll = mostSorted
+	}
+	return c.aheadSize < most && c.listener.input.ahead.Load() < mostOfAll
 }
 
 func (c *Conn) chargeAhead(size int) {

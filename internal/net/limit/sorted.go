@@ -52,6 +52,7 @@ func (c *Conn) readSorted(sorter *siding.Sorter, buffer []byte) (int, error) {
 	came := dates.Through
 	if dates.IsStub {
 		came = time.Time{} // it has its own date, and must not lend that to a later request
+		c.reader.endVisit()
 	}
 	c.takeTurn(came, dates.Through, dates.Aside)
 	return n, nil

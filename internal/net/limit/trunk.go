@@ -8,7 +8,7 @@ import (
 
 const (
 	// A connection is a trunk once it has carried so many requests of HTTP/2, if there are not too many.
-	trunkAfter, mostTrunks = 64, 256
+	trunkAfter, mostTrunks = 64, 1024
 	// A trunk holds up to mostHeld bytes, until the next multiple of holdFor. All trunks so share one waking.
 	mostHeld, holdFor = 16 << 10, 5 * time.Millisecond
 )
