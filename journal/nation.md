@@ -296,3 +296,45 @@ The voters' columns are from one of their 88 machines, and leave out those who n
 **The last were last** because they came in the last 30 s, or were of a slow shard. Four gateways lost 20 to 58% of their time to their hosts for long stretches, and four voters' machines had a p99 lateness of 14 to 28 s.
 
 **Wrong guess:** that the windows or the replicas would be the answer. The windows fell, but only after the gateways had filled.
+
+### What was mended
+
+Each cause was first shown by itself. Each figure is from one run.
+
+**A box that takes twice as long as another over a store is asked last, for 3 s.** These are ballots a second in a model with the real windows, and 32 gateways.
+
+| The four boxes' own rates | In turn | Laggards last | The limit |
+|---|--:|--:|--:|
+| All 6,000 | 8,000 | 8,000 | 8,000 |
+| One of 3,000 | 3,800 | 6,500 | 7,000 |
+| One of 1,500 | 1,900 | 6,400 | 6,500 |
+| Two of 1,500 | 2,000 | 3,000 | 3,000 |
+
+With one gateway and equal boxes it costs 5%. A mark of one and a half times cost 13% with four gateways, and a memory of 1.5 s cost 18% with one. The slow box fetches later what it was not sent.
+
+**A window is not blamed for up to 1.5 s at the gateway's own checks and at the ledger.** In the same model, with 0 to 2 s at the ledger, the boxes were half idle, and are now over 90% busy. A ballot in a backlog may so take that much longer.
+
+**A shard's voters come back no faster than 2.5 times its own pace, or 500 a second.** That should cut the large poll's stubs to a quarter. It is shown only in a test of the pauses. A gateway with one busy shard behaves as before.
+
+**Stubs get one turn at a time, and four times the memory.** Twelve real gateways shared one core, with 48 connections each. 20,000 voters came in 5 s, 30 s before their close.
+
+| | Receipts a second, from 5 to 65 s | All had receipts |
+|---|--:|--:|
+| 64 reads in a row | 210 | 3,800 had none at 85 s |
+| One turn at a time | 320 | at 66 s |
+| That, with 3 MiB for reading ahead, which fills | 90 | 13,600 had none at 85 s |
+
+A model of the whole run at a thirty-second of its size had `lab/crowd` with shards, connections and that memory. Its costs were raised by a quarter, until it fell as the real run did. So it shows the mechanism, and predicts little. All its rows have the new pauses.
+
+| The large poll's shard | Turns; memory | Thousands of receipts a second, in each ten seconds from 170 | Never counted |
+|--:|---|---|--:|
+| 3,400 a second | old; old | 18, 22, 16, 10, 9, 9 | 826,000 |
+| 3,400 | new; old | 14, 27, 21, 10, 10, 9 | 707,000 |
+| 3,400 | new; new | 14, 27, 28, 28, 27, 23 | 141,000, all of the large poll |
+| 6,000 | new; new | 29, 31, 32, 32, 13, done | none |
+
+With costs 35% up and a shard of 5,000, nobody was lost, and with the old turns 283,000 were. To count a gateway as behind only from 1 or 3 s changed nothing.
+Up to 1,024 connections are now buffered as trunks, and not 256. That gain was not measured.
+
+**What is left.** The large poll's shard must average 4,000 a second from 70 s to the seal, also while a keeper is dead and nothing can be passed over. The memory is still a cliff, only four times further off.
+In three of four gateways at 185 s, 30 to 70 requests were waiting for the desk's lock, and a quarter of each machine was idle.

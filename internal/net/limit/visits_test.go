@@ -3,17 +3,19 @@ package limit
 import (
 	"bytes"
 	"io"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/net/http2/hpack"
 
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/siding"
 )
 
-// withStubs returns a proxy's connection on which so many have been sent, and whose preface has been read.
-func withStubs(t *testing.T, stubs int, aheadOfOthers int64) (*Input, *Conn) {
+// withStubs returns a proxy's connection whose preface has been read. So many have been sent on it, and then requests to any other paths.
+func withStubs(t *testing.T, stubs int, aheadOfOthers int64, others ...string) (*Input, *Conn) {
 	const typeData, typeHeaders, endsStream, endsHeaders = 0, 1, 1, 4
 	const preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 	input, proxy, conn := connectToACrowd(t)
@@ -22,11 +24,11 @@ func withStubs(t *testing.T, stubs int, aheadOfOthers int64) (*Input, *Conn) {
 	input.ahead.Store(aheadOfOthers)
 	conn.reader.preface = preface
 	sent := []byte(preface)
-	for i := range stubs {
+	for i, path := range append(slices.Repeat([]string{"/stub"}, stubs), others...) {
 		var block bytes.Buffer
 		headers := hpack.NewEncoder(&block)
 		headers.WriteField(hpack.HeaderField{Name: ":method", Value: "POST"})
-		headers.WriteField(hpack.HeaderField{Name: ":path", Value: "/stub"})
+		headers.WriteField(hpack.HeaderField{Name: ":path", Value: path})
 		sent = append(append(sent, 0, 0, byte(block.Len()), typeHeaders, endsHeaders, 0, 0, 0, byte(2*i+1)), block.Bytes()...)
 		sent = append(sent, 0, 0, 1, typeData, endsStream, 0, 0, 0, byte(2*i+1), 'x')
 	}
@@ -86,4 +88,23 @@ func TestStubsAreSetAsideBeyondWhatOtherConnectionsMayReadAhead(t *testing.T) {
 	const stubs, leastEach = 100, 200
 	input, _ := withStubs(t, stubs, mostAhead)
 	waitUntil(t, "all are read", func() bool { return input.ahead.Load() >= mostAhead+stubs*leastEach })
+}
+
+func TestBugAnUploadWaitsBehindStubsOnceTheirMemoryIsFull(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	const stubs = 100
+	_, conn := withStubs(t, stubs, mostSorted, "/cast")
+	var read []byte
+	for buffer := make([]byte, 1<<10); !bytes.Contains(read, []byte("/cast")); time.Sleep(time.Millisecond) {
+		n, err := conn.Read(buffer)
+		if err != nil {
+			t.Fatal(err)
+		}
+		read = append(read, buffer[:n]...)
+	}
+	if before := bytes.Count(read, []byte("/stub")); before > stubs/2 {
+		t.Errorf("%d stubs were read before the upload", before)
+	}
 }
