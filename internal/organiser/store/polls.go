@@ -48,15 +48,18 @@ func (t Polls) WithMail(only string) ([]*Poll, error) {
 	return t.where("WHERE ? IN ('', polls.id) AND "+earliest+" IS NOT NULL ORDER BY "+earliest+", "+lastTurn+", rowid", only)
 }
 
+// where reads each poll and its roll in one statement, so that no deletion or change can come between them.
 func (t Polls) where(condition string, args ...any) (polls []*Poll, err error) {
 	type row struct {
-		record []byte
-		roll   int64
+		record, roll, registrar []byte
+		rollID                  int64
 	}
-	rows, err := list(t.s, func(r *row) []any { return []any{&r.record, &r.roll} }, "SELECT record, roll FROM polls "+condition, args...)
+	const ofRoll = " FROM rolls WHERE rolls.id = polls.roll)"
+	rows, err := list(t.s, func(r *row) []any { return []any{&r.record, &r.rollID, &r.roll, &r.registrar} },
+		"SELECT record, roll, (SELECT record"+ofRoll+", (SELECT unseal(registrar)"+ofRoll+" FROM polls "+condition, args...)
 	for _, row := range rows {
-		p := &Poll{Job: new(api.Job)}
-		if err := errors.Join(json.Unmarshal(row.record, p), t.getRoll(row.roll, &p.Roll)); err != nil {
+		p := &Poll{Job: new(api.Job), Roll: Roll{rollID: row.rollID, Registrar: row.registrar}}
+		if err := errors.Join(json.Unmarshal(row.record, p), json.Unmarshal(row.roll, &p.Roll)); err != nil {
 			return nil, err
 		}
 		if err := proto.Unmarshal(p.Record, p.Job); err != nil {
@@ -66,19 +69,6 @@ func (t Polls) where(condition string, args ...any) (polls []*Poll, err error) {
 		polls = append(polls, p)
 	}
 	return polls, err
-}
-
-// getRoll leaves r empty if the roll has just been deleted.
-func (t Polls) getRoll(id int64, r *Roll) error {
-	var record []byte
-	err := t.s.QueryRow("SELECT id, record, unseal(registrar) FROM rolls WHERE id = ?", id).Scan(&r.rollID, &record, &r.Registrar)
-	if errors.Is(err, sql.ErrNoRows) {
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	return json.Unmarshal(record, r)
 }
 
 // Put stores a poll and its roll. It needs a transaction.
