@@ -1,42 +1,35 @@
 package store
 
 import (
+	"database/sql"
 	"testing"
 
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 )
 
+// interrupted has something happen before each read of a single row, as another goroutine could.
+type interrupted struct {
+	source
+	meanwhile func()
+}
+
+func (s interrupted) QueryRow(query string, args ...any) *sql.Row {
+	s.meanwhile()
+	return s.source.QueryRow(query, args...)
+}
+
 func TestAPollThatIsBeingDeletedIsReadWholeOrNotAtAll(t *testing.T) {
-	s, done := newCountedStore(t), make(chan struct{})
-	go func() {
-		defer close(done)
-		for range 50 {
-			roll := &Poll{Public: Public{ID: "members", IsRoll: true}}
-			roll.Standing = &rollchange.Standing{Front: roll.ID}
-			err := s.Transact(func(tx *Tables) error { return tx.Polls.Put(roll) })
-			if err == nil {
-				err = s.Delete(roll.ID, func(*Tables, []*Poll) error { return nil })
-			}
-			if err != nil {
-				t.Error(err)
-				return
-			}
+	s, roll := newCountedStore(t), &Poll{Public: Public{ID: "members", IsRoll: true}}
+	roll.Standing = &rollchange.Standing{Front: roll.ID}
+	if err := s.Transact(func(tx *Tables) error { return tx.Polls.Put(roll) }); err != nil {
+		t.Fatal(err)
+	}
+	deleting := Polls{interrupted{s.db, func() {
+		if err := s.Delete(roll.ID, func(*Tables, []*Poll) error { return nil }); err != nil {
+			t.Fatal(err)
 		}
-	}()
-	halves := 0
-	for {
-		for _, p := range succeeds(s.Polls.All()) {
-			if p.IsRoll && p.Standing == nil {
-				halves++
-			}
-		}
-		select {
-		case <-done:
-			if halves > 0 {
-				t.Errorf("a standing roll's row was read without its roll %d times", halves)
-			}
-			return
-		default:
-		}
+	}}}
+	if p, err := deleting.Get(roll.ID); err == nil && p.Standing == nil {
+		t.Error("a standing roll's row was read without its roll")
 	}
 }
