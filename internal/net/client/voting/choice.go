@@ -167,7 +167,7 @@ func (c *Client) CheckMeant(ctx context.Context, poll *Poll, firstTried time.Tim
 	if isLater {
 		return &MovedOnError{Open: open}
 	}
-	g := cmp.Or(poll.guess, &guess{fromMs: math.MaxInt64, toMs: time.Now().Add(max(ahead, 0)).UnixMilli()})
+	g := cmp.Or(poll.guess, &guess{fromMs: math.MaxInt64, toMs: time.Now().Add(max(ahead, 0)).UnixMilli(), at: time.Now()})
 	g.fromMs, g.fresh = min(g.fromMs, firstTried.Add(min(ahead, 0)).UnixMilli()), nil
 	poll.guess = g
 	return nil

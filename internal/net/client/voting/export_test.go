@@ -7,3 +7,8 @@ func (p *Poll) SlowClock(by time.Duration) {
 	p.guess.fromMs -= by.Milliseconds()
 	p.guess.toMs -= by.Milliseconds()
 }
+
+// GuessAgainFromAnOldList has the poll guessed now, from a list that its gateway dates an hour ago.
+func (p *Poll) GuessAgainFromAnOldList() {
+	p.guess = guessFrom(agenda{oldMs: time.Now().Add(-time.Hour).UnixMilli()})
+}

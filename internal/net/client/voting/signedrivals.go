@@ -41,18 +41,21 @@ func (c *Client) signedRivalsOf(ctx context.Context, poll *Poll) ([]*api.Job, er
 
 func (c *Client) signedRivalsFrom(ctx context.Context, g *client.Gateway, poll *Poll) ([]*api.Job, error) {
 	when := *poll.guess
-	listed, signedMs, err := c.signedPollsFrom(ctx, g, poll, when.fromMs)
+	listed, made, err := c.signedPollsFrom(ctx, g, poll, when.fromMs)
 	if err != nil {
 		return nil, err
 	}
-	// A slow clock would make rivals of polls that had ended. The guess was made no earlier than this.
-	if soonestMs := signedMs - time.Since(when.at).Milliseconds(); when.fresh != nil && soonestMs > when.fromMs {
-		when.fromMs, when.toMs = soonestMs, soonestMs
-		if listed.IsCutShort() || len(otherThan(poll, listed)) > 0 {
-			if listed, _, err = c.signedPollsFrom(ctx, g, poll, soonestMs); err != nil {
-				return nil, err
-			}
+	// A slow clock would make rivals of polls that had ended, and none of those that had just opened.
+	isSlow := when.fresh != nil && made.soonestMs > when.fromMs
+	if isSlow {
+		when.fromMs, when.toMs = made.soonestMs, max(when.toMs, made.soonestMs)
+	}
+	if (isSlow || made.latestMs > when.toMs) && (listed.IsCutShort() || len(otherThan(poll, listed)) > 0) {
+		var again dating // which is closer, if the first question had to wait for the ledger
+		if listed, again, err = c.signedPollsFrom(ctx, g, poll, when.fromMs); err != nil {
+			return nil, err
 		}
+		when.toMs = max(when.toMs, min(made.latestMs, again.latestMs))
 	}
 	if listed.IsCutShort() {
 		return nil, errCutShort(when.fromMs)
@@ -70,20 +73,27 @@ func otherThan(poll *Poll, listed records.RollPolls) (items []*agendaItem) {
 	return items
 }
 
-// signedPollsFrom returns the polls that admit a voter and have been unsealed since a time, and the earliest time at which a replica signed that.
-func (c *Client) signedPollsFrom(ctx context.Context, g *client.Gateway, poll *Poll, sinceMs int64) (listed records.RollPolls, signedMs int64, err error) {
+// A dating says when a guess was made, in the ledger's time. A gateway that holds a question or its answer can only widen it.
+type dating struct{ soonestMs, latestMs int64 }
+
+// questionsWay is taken off a guess's latest time, or a question's own travel would make a rival of a poll that opened just after it.
+const questionsWay = time.Second
+
+// signedPollsFrom returns the polls that admit a voter and have been unsealed since a time, and dates the guess by the replicas' words.
+func (c *Client) signedPollsFrom(ctx context.Context, g *client.Gateway, poll *Poll, sinceMs int64) (listed records.RollPolls, _ dating, err error) {
+	askedAfter := time.Since(poll.guess.at)
 	listed.Question = &api.ListJobsRequest{Roll: poll.Job.RollID(), UnsealedSinceMs: max(sinceMs, 1), Cell: poll.cell, Challenge: client.NewChallenge(), Limit: 1, Brief: true}
 	switch listed.Answer, err = g.Ledger.ListJobs(ctx, listed.Question); {
 	case err != nil:
-		return listed, 0, err
+		return listed, dating{}, err
 	case len(listed.Answer.Words) == 0:
-		return listed, 0, errNoWords
+		return listed, dating{}, errNoWords
 	}
 	present := c.Evidence().Era()
 	listed.Era = present.ID
 	signedMs, holds := listed.Holds(present.Network.Roster())
 	if !holds {
-		return listed, 0, errFalseWords
+		return listed, dating{}, errFalseWords
 	}
-	return listed, signedMs, nil
+	return listed, dating{signedMs - time.Since(poll.guess.at).Milliseconds(), signedMs - (askedAfter + questionsWay).Milliseconds()}, nil
 }

@@ -1,6 +1,7 @@
 package voting_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -38,6 +39,29 @@ func TestASlowClockMakesNoRivalOfAMotionThatHadEnded(t *testing.T) {
 		move(time.Minute)
 		if err := voter.Confirmation(guessed)(ctx); err != nil {
 			t.Errorf("a motion that opened later is taken for a rival: %v", err)
+		}
+	})
+}
+
+func TestASlowClockHidesNoMotionThatHadJustOpened(t *testing.T) {
+	bubble.Run(t, bubble.Config{Gateways: 1}, func(t *testing.T, n *bubble.Network) {
+		ctx, chair := n.Context(), organising.New(n.Client)
+		roll := must(chair.GetRoll(ctx, must(chair.MakeRoll(ctx, n.Treasury, &api.MakeRoll{Registrar: keyfile.Public(n.Treasury), Size: 10}))))
+		move := func() *bubble.Poll {
+			return n.Open(must(chair.RequestOnRoll(ctx, n.Treasury, n.Treasury, roll, n.Spec(time.Hour))))
+		}
+		pass := chair.PassFor(n.Treasury, move().Job, organising.Voter{Weight: 1})
+		time.Sleep(time.Second)
+		voter := voting.New(n.Client)
+		guessed := must(voter.OpenFor(ctx, pass))
+
+		// The guess is as if made once a second motion has opened, from a list that left it out and was called old.
+		move()
+		time.Sleep(5 * time.Second)
+		guessed.GuessAgainFromAnOldList()
+		guessed.SlowClock(45 * time.Second)
+		if err := voter.Confirmation(guessed)(ctx); !errors.As(err, new(*voting.ChoiceError)) {
+			t.Errorf("got %v; want a choice of two polls", err)
 		}
 	})
 }
