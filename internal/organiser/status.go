@@ -198,7 +198,7 @@ func (d *Desk) Status(id string) (Status, error) {
 		s.AwaitingLinks, err = d.db.NewLinks.CountAwaited(p)
 	}
 	if p.Standing != nil {
-		shifts, unread := d.db.History.Shifts(p)
+		shifts, unread := d.db.History.ShiftsInTurnout(p)
 		s.Voters, s.Groups = standingVoters(p, shifts), turnoutByGroup(p, slices.Concat(batches, admittedTo(p, corrections(shifts))))
 		s.Gone = countGone(shifts)
 		s.Spare = uint32(max(0, int(p.Job.Spec().GetMaxVoters())-s.Voters))

@@ -39,7 +39,7 @@ func (d *Desk) Voters(id, selection, search string) ([]Voter, error) {
 	if err != nil {
 		return nil, err
 	}
-	shifts, err := d.db.History.Shifts(p)
+	shifts, err := d.db.History.ShiftsInTurnout(p)
 	voters = votersAmong(p, voters, shifts)
 	lacksSome := p.HasClosed() && p.LacksTurnout()
 	if lacksSome && strings.HasSuffix(selection, "voted") && d.isOutlived(p) {

@@ -69,7 +69,7 @@ func (c memberChange) cells(spec *api.JobSpec) (move [2]uint32, isMove bool) {
 }
 
 // electorates returns each open contest's size, given the roll's crowds after the change. Those who have left the roll since
-// its launch still count, as they may have voted. Those who are moved out have not, and so cease to.
+// its launch still count, as they may have voted. Those who are moved out, or come back elsewhere, have not, and so cease to.
 func (d *draft) electorates(revision uint64, after organising.Crowds) election.Sizes {
 	sizes := election.Sizes{Revision: revision}
 	for _, p := range d.Open {
@@ -84,7 +84,7 @@ func (d *draft) electorates(revision uint64, after organising.Crowds) election.S
 		}
 		var movedOut uint32
 		for _, c := range d.changes {
-			if _, isMove := c.cells(p.Spec); isMove && c.before.Weight > 0 && c.before.IsAdmitted(p.Spec) && !c.after.IsAdmitted(p.Spec) {
+			if _, isMove := c.cells(p.Spec); isMove && (c.before.Weight > 0 || left[c.after.ID]) && c.before.IsAdmitted(p.Spec) && !c.after.IsAdmitted(p.Spec) {
 				movedOut, sizes.MayFall = movedOut+1, true
 			}
 			if c.after.Weight > 0 {

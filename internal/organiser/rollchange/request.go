@@ -119,8 +119,8 @@ type OpenPoll struct {
 type Shift struct {
 	Now, Then Member
 	Voted     bool
-	// Gone says that they had left, or been moved out of the poll, by its close or by now.
-	Gone bool
+	// Gone says that they had left, or been moved out of the poll, by its close or by now. MovedOut says that it was the latter.
+	Gone, MovedOut bool
 	// First is their weight at the launch, and Most the highest since, whether or not the poll admits them.
 	First, Most uint64
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -105,10 +106,12 @@ func (t History) Shifts(p *Poll) (map[uint32]rollchange.Shift, error) {
 			if moved = (rollchange.Shift{Now: h.now, Then: h.now, Voted: h.voted}); h.until > last || !h.now.IsAdmitted(spec) {
 				moved.Then.Weight = 0
 			}
-			moved.Gone = h.now.Weight == 0 || !h.now.IsAdmitted(spec)
+			moved.MovedOut = !h.now.IsAdmitted(spec)
+			moved.Gone = h.now.Weight == 0 || moved.MovedOut
 		}
 		if h.since <= last && last < h.until {
-			moved.Gone = h.weight == 0 || !(roll.Voter{Group: h.group}).IsAdmitted(spec)
+			moved.MovedOut = !(roll.Voter{Group: h.group}).IsAdmitted(spec)
+			moved.Gone = h.weight == 0 || moved.MovedOut
 		}
 		if h.since <= last && h.weight > moved.Then.Weight && (roll.Voter{Group: h.group}).IsAdmitted(spec) {
 			moved.Then.Weight, moved.Then.Group = h.weight, h.group
@@ -122,6 +125,18 @@ func (t History) Shifts(p *Poll) (map[uint32]rollchange.Shift, error) {
 	// A poll's turnout must be its result's, which the ledger takes out of all who were ever its voters. An election's is only the console's.
 	for id, moved := range all {
 		if p.IsElection && moved.Gone && !moved.Voted && !p.LacksTurnout() {
+			moved.Then.Weight = 0
+			all[id] = moved
+		}
+	}
+	return all, err
+}
+
+// ShiftsInTurnout is [History.Shifts] for a poll's figures. From edition 6 a contest's size leaves out those who were moved, though they still take its room.
+func (t History) ShiftsInTurnout(p *Poll) (map[uint32]rollchange.Shift, error) {
+	all, err := t.Shifts(p)
+	for id, moved := range all {
+		if p.Job.Edition >= genesis.SixthEdition && !p.IsElection && moved.MovedOut && !moved.Voted {
 			moved.Then.Weight = 0
 			all[id] = moved
 		}
