@@ -783,6 +783,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A review of the keyring's locks, parents fetched together, and replacing a party](review-of-the-keyring-and-replacements.md)
 - [A review of version 4.1's cheaper close](review-of-the-cheaper-close.md)
 - [A review of version 4.1's fixes to the replicas, the boxes and the reset](review-of-replicas-and-boxes.md)
+- [A review of edition 6, and of how a replica stores](review-of-edition-6.md)
 - [Second review: "in line", the naming of voters, and knocks](review-2-casting.md)
 - [Second review: the clients, the audits, the console and the pages](review-2-clients.md)
 - [A review of version 4.1's fixes to the console and the voting page](review-of-the-console-and-the-voting-page.md)
