@@ -311,8 +311,10 @@ Each cause was first shown by itself. Each figure is from one run.
 | Two of 1,500 | 2,000 | 3,000 | 3,000 |
 
 With one gateway and equal boxes it costs 5%. A mark of one and a half times cost 13% with four gateways, and a memory of 1.5 s cost 18% with one. The slow box fetches later what it was not sent.
+On real nodes, offered 2,000 a second, with one box stopped for nine tenths of the time, receipts rose from 1,100 to 2,000. With it stopped for two thirds, the old build kept up, and the new one was 3 s slower. The machine was crowded.
 
 **A window is not blamed for up to 1.5 s at the gateway's own checks and at the ledger.** In the same model, with 0 to 2 s at the ledger, the boxes were half idle, and are now over 90% busy. A ballot in a backlog may so take that much longer.
+The first version took that time off each store's. That also hid it from the aim, and with syncs of 300 ms real nodes gave half of their rate. It now only ever raises the aim.
 
 **A shard's voters come back no faster than 2.5 times its own pace, or 500 a second.** That should cut the large poll's stubs to a quarter. It is shown only in a test of the pauses. A gateway with one busy shard behaves as before.
 

@@ -19,7 +19,7 @@ func shardRate(gateways int, rates [4]int) int {
 	var all []*gateway
 	for number := range gateways {
 		all = append(all, &gateway{newWindow(8192, time.Second), newLaggards(250 * time.Millisecond), uint64(number)})
-		all[number].enter(1)(trip)
+		all[number].enter(1)(trip, 0)
 	}
 	health, at := hedge.NewHealth(len(rates), nil), time.Unix(0, 0).Add
 	var busyUntil [len(rates)]time.Duration
@@ -39,7 +39,7 @@ func shardRate(gateways int, rates [4]int) int {
 					slowest = max(slowest, signed)
 				}
 				events[slowest] = append(events[slowest], func() {
-					if leave(slowest - now); slowest >= from {
+					if leave(slowest-now, 0); slowest >= from {
 						done += count
 					}
 				})
