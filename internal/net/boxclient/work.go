@@ -17,6 +17,9 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
+// Stores of shares take shareLanes in turn. With Linux's usual buffers, one connection of 80 ms carries those of some 65 polls a second.
+const shareLanes = 2
+
 // A lane is a connection of its own to a box.
 type lane struct {
 	apiconnect.WorkServiceClient
@@ -34,6 +37,8 @@ func (b *box) newLane() *lane {
 	return l
 }
 
+func (b *box) lanes() []*lane { return append(b.shares[:], b.dealings) }
+
 func (l *lane) Do(request *http.Request) (*http.Response, error) { return l.box.send(l.http, request) }
 
 // StoreWork asks one box, once. The caller must check the signature of its word.
@@ -47,9 +52,10 @@ func (s *Shard) StoreWork(ctx context.Context, keeper uint32, dealings bool, req
 		}
 		pieces = append(pieces, rpc.Field(piecesField, append(rpc.Field(writeField, write), rpc.Field(attachmentField, piece.Attachment)...)...)...)
 	}
-	l := s.boxes[keeper-1].shares
-	if dealings {
-		l = s.boxes[keeper-1].dealings
+	b := s.boxes[keeper-1]
+	l := b.dealings
+	if !dealings {
+		l = b.shares[b.stores.Add(1)%shareLanes]
 	}
 	return l.StoreWork(rpc.Attach(ctx, pieces), &api.StoreWorkRequest{Shard: request.Shard})
 }
@@ -57,7 +63,7 @@ func (s *Shard) StoreWork(ctx context.Context, keeper uint32, dealings bool, req
 // ConnectForWork opens the connections by which work is stored at a box, unless they are open.
 func (s *Shard) ConnectForWork(ctx context.Context, keeper uint32) error {
 	var calls errgroup.Group
-	for _, l := range []*lane{s.boxes[keeper-1].dealings, s.boxes[keeper-1].shares} {
+	for _, l := range s.boxes[keeper-1].lanes() {
 		calls.Go(func() error {
 			_, err := l.status.GetBoxStatus(ctx, &api.GetBoxStatusRequest{})
 			return err
@@ -66,7 +72,7 @@ func (s *Shard) ConnectForWork(ctx context.Context, keeper uint32) error {
 	return calls.Wait()
 }
 
-// Disconnected rouses one waiter after either of those connections has ended.
+// Disconnected rouses one waiter after any of those connections has ended.
 func (s *Shard) Disconnected(keeper uint32) <-chan struct{} { return s.boxes[keeper-1].laneClosed }
 
 // Combine gives a Publish to the carrier that sent the shares, once.
