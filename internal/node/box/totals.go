@@ -128,6 +128,7 @@ func (all *totals) call() {
 			all.line.NoteOutage(now)
 		}
 	}
+	all.line.NoteLeader(all.o.ledger.KnownLeader(), now)
 	all.line.NoteLoad(now, swamped || late)
 	called, wake := all.line.Call(now, swamped)
 	all.crowded.Store(all.line.Crowded())

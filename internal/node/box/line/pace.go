@@ -23,6 +23,8 @@ const (
 // A pace follows one rush. The places double with each round of polls that have met no queue, and at least halve with each that has.
 type pace struct {
 	first, places float64
+	// left counts the places that polls have ended in.
+	left float64
 	// The usual time is at first that of the first round, or until that has ended, of its quickest poll.
 	polls                  int
 	quickest, total, usual time.Duration
@@ -116,8 +118,10 @@ func farPace(roundTrip time.Duration) time.Duration {
 }
 
 // openWide has a far line reach its width in few rounds, since each takes seconds. It is for a poll that is too quick to have met a queue.
+// After the first rounds the line knows its rate, and needs no such guess.
 func (p *pace) openWide(took, far time.Duration) (opened bool) {
-	if opened = !p.starved && took < far*2/3 && p.places < 3*p.first; opened {
+	const width = 3 // times the first places
+	if opened = !p.starved && took < far*2/3 && max(p.places, p.left) < width*p.first; opened {
 		p.places += 2
 	}
 	return opened

@@ -186,3 +186,32 @@ func TestALineIsCrowdedUntilItsLastRoundIsSmall(t *testing.T) {
 		}
 	}
 }
+
+// A round of the first places takes 3 s, and a wider one longer. Only the first in a rush is believed, and only the first rounds open wide.
+func TestAnElectionInTheFirstRoundsDoesNotKeepAFarLineNarrow(t *testing.T) {
+	const first, round = 160, 3 * time.Second
+	for name, test := range map[string]struct {
+		leaders []int
+		wide    bool
+	}{
+		"none":       {[]int{0}, false},
+		"at once":    {[]int{1}, true},
+		"much later": {[]int{0, 0, 0, 0, 0, 0, 1}, false},
+		"each round": {[]int{1, 0, 1, 0, 1, 0, 1, 0}, false},
+	} {
+		l, now := lineOf(first, 5000), noon
+		l.SetDistance(80*time.Millisecond, first)
+		l.NoteLeader(0, now)
+		for _, leader := range test.leaders {
+			called, _ := l.Call(now, false)
+			now = now.Add(round * time.Duration(len(called)) / first)
+			l.NoteLeader(leader, now.Add(-round/2))
+			for _, id := range called {
+				l.End(id, now)
+			}
+		}
+		if places := l.Figures().Places; (places > 2*first) != test.wide {
+			t.Errorf("%s: it has %d places", name, places)
+		}
+	}
+}

@@ -25,6 +25,9 @@ type stillness struct {
 	lull time.Time
 	// found says that polls have been found stuck.
 	found bool
+	// leader counts from 1, and elected says that it has changed.
+	leader  int
+	elected bool
 }
 
 func (s *stillness) lasted(now time.Time, but ...time.Time) time.Duration {
@@ -44,6 +47,16 @@ func (s *stillness) isAtWork(now time.Time) bool {
 
 // NoteOutage is told that the ledger has stood still for a while, and not for want of this machine's processors.
 func (l *Line) NoteOutage(now time.Time) { l.stillness.outage = now }
+
+// NoteLeader is told who is said to lead the ledger, or -1. An election is often too short for
+// [Line.NoteOutage], and yet delays a whole round. It is one replica's word, and so is believed once in a rush.
+func (l *Line) NoteLeader(leader int, now time.Time) {
+	s := &l.stillness
+	if s.leader != 0 && s.leader != leader+1 && !s.elected {
+		s.outage, s.elected = now, true
+	}
+	s.leader = leader + 1
+}
 
 // NoteShares is told when the log takes some share of this shard's.
 func (l *Line) NoteShares(now time.Time) {
