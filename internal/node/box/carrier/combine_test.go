@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -146,6 +147,7 @@ func TestWhilePollsAreInLineOneCommandEndsAPoll(t *testing.T) {
 			if took := time.Since(began); took > max(longestHold, 2*test.gap)+gatherInLine+4*roundTrip {
 				t.Errorf("%s: the shares took %v", name, took)
 			}
+			synctest.Wait() // the rig applies a command's result after its shares
 			commands, _ := r.sent()
 			if job, _ := r.Poll(id); !slices.Equal(sizes(commands), test.commands) || (job == nil) != (test.delay >= 0) {
 				t.Errorf("%s: the commands had %v pieces, and the poll is %v", name, sizes(commands), job.GetStage())
