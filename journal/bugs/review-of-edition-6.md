@@ -19,13 +19,12 @@ It costs a second question where another poll is listed, and the clock is slow o
 - Two replicas of each version, in edition 5, through elections, moves and a restart. Their stores differed only in the keys in which two of 4.0 differ.
 - The outside check's rolling upgrade from 4.0, with 30 faults, among them wiped and old disks, and snapshots. It faulted only that the log began in edition 5, since it expects 3.1.
 - An election of 4.0 that was open as edition 6 began. A second constituency's link was refused to both versions' commands, also after the first contest's seal, a restart of all replicas and a wiped one.
-- 4.0's `vote`, `results` and `roll replace` on polls of edition 6, and its `audit` where no size fell.
+- 4.0's `vote`, `results` and `roll replace` on polls of edition 6. Its audits faulted a size that fell, until [that was kept beside the size](contest-size-never-falls.md).
 - Regional, closed and cancelled contests on a network with one gateway.
 - Three handovers and a reset in edition 6, with one gateway. The outside check faulted no count, and only the pauses of up to 4.7 s, on an overloaded machine.
 - The prover without assembly, and 1.6 million inputs to the two ways of reading a command.
 
 ## Leads
 
-- One organiser's move makes 4.0's `audit log` fault the whole network from then on. The changelog says so, but a keeper who still runs that audit will see a broken rule.
 - A fast clock dates a guess too late. A liar could hold the question until a hidden motion is sealed, if it ends within that error.
 - A fall is lost if another change of the roll overtakes it, or if 4.0 made the move. The size is then as in 4.0.
