@@ -11,7 +11,7 @@ It applies only in a rush, from edition 6, to shards whose boxes run apart, and 
 1. The watched replica says in each response whether it leaves news to the boxes. It leaves nothing to them before it has said so to that operator.
 2. A poll's first t members then open one stream each at its carrier, 1 to 4 s before the close. The box speaks twice: with the seal, the total's leaf and the total, and with the end and the payment.
 3. The replica still tells every member of every total, but as a *hint* of a few bytes, with no proof, that may wait 1.5 s for other news to travel with. The end replaces it, if that comes first.
-4. A spare asks a box for the total when the replica calls it, because the poll is stuck or the line is short, or by its own clock half a second before it would go uncalled. Otherwise it asks only for the end, of a box to which it has a connection.
+4. A spare asks a box for the total when the replica calls it, because the poll is stuck or the line is short, or by its own clock half a second before it would go uncalled. Otherwise it asks only for the end, of a box to which it has a connection. Spares now also [stand by](a-line-far-apart.md) from before the close.
 5. If a hint is not proved in time, a member asks as many boxes as make one honest, and only then a replica. A box that kept back what the next had ready is passed over for the share too.
 
 | The carrier is | The first t have the total | Cost to the replicas |
