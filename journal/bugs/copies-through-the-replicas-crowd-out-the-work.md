@@ -24,6 +24,8 @@
 | Every box says that it has logged each share, and has not | 254; 3.3 s | 251; 3.5 s |
 | No member can reach a box | 253; 3.3 s | 253; 3.9 s |
 
+The ration was [narrowed later](rationed-shares-outwaited-their-poll.md#the-delay).
+
 **Cost.** The last two rows: there each member has all 110 shares withheld. And if, in a rush, boxes go on saying that they are at work on pieces that they never log, and the member can reach no honest one, it gets only one past them every 24 s. Operators of 4.0 send as they did.
 
 **What failed, or was not built.**

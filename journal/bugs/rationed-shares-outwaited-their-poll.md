@@ -12,15 +12,41 @@
 
 **Test.** `TestPollsThatAreStuckKeepNoWithheldShareFromTheReplicas`, in `internal/node/operator/courier`.
 
+## The delay
+
+After that fix such a share could still wait for half of its window, though a poll is promised to members that are live for 5 s. And with no stuck poll the ration took several rounds to open.
+
+**Fix.** A detour is held back only on a sign that it would do harm.
+
+- Unless a replica says that it is swamped, a piece that is said to be logged, or that most boxes have refused, takes no turn. So a stuck poll holds up no other. A piece in the queue notices within 250 ms that it may leave.
+- Silent boxes may be late or out of reach, so one copy still goes first, for each shard. If it was needed, all follow. Four for each is now only for swamped replicas.
+- No clock judges a look or a copy. A copy is in vain only if so many boxes have had the piece that one is honest. Before, one box's word was enough.
+- A piece that no box is known to have is copied without a look first.
+- A member that waits for a total gave each of three boxes five round trips, which is 3 s in all at 200 ms. Each now has at most 500 ms.
+
+The slowest of 130 polls of 2 of 3, with every member shut out of the boxes just before the close. Each figure is one run on simulated time.
+
+| | 80 ms | 200 ms | Copies at 80 ms, if the boxes are instead 1.7 s late from just after the totals |
+|---|--:|--:|--:|
+| Before the ration, and news from boxes | 4.0 s | 5.3 s | |
+| With both | 6.0 s | 13.1 s | |
+| The first three changes | 4.4 s | 8.9 s | |
+| And no look first | 3.7 s | 7.6 s | |
+| And at most 500 ms for a box: **chosen** | 3.9 s | 6.4 s | 33 |
+| Also [no ration after a prompt total](../no-ration-after-a-prompt-total.patch) | 3.2 s | 4.3 s | 390 |
+
+The last takes a prompt total as proof that silent boxes are not merely late. It lost because shares may overload boxes that kept up with the totals, and then every share is copied.
+
+**Cost.** Boxes that are 1.7 s late draw 21 copies for 110 polls, where they drew 15. Until a replica says that it is swamped, an operator makes a first copy for each shard and not one in all, and looks are not rationed. Members that were shut out sent 1.5 copies of each share in the chosen row. Beyond 100 ms, members turn to a second box or a replica for a total sooner. None of this was measured under load.
+
+**Tests.** `TestAWithheldShareDoesNotWaitBehindPollsThatAreStuck` and `TestFarMembersThatAreShutOutOfARushSendTheirSharesInTime`.
+
 ## Still open
 
-A poll is promised to members that are live for 5 s, and such a share can wait for half of its window. `TestBugAWithheldShareWaitsBehindPollsThatAreStuck` shows that.
+A member that reaches no box in a rush can still need over 5 s:
 
-Even with no stuck poll, the ration takes several rounds to open. With 130 polls of 2 of 3, and every member shut out of the boxes just before the close, the slowest poll took:
+- At 300 ms, the wait for the total and the first copy take too long. `TestBugVeryFarMembersThatAreShutOutOfARushSendTheirSharesLate` shows that.
+- By reading: after a copy in vain, the next for the same shard waits 6 to 24 s, even if the boxes have gone out of reach since.
+- By reading: while a replica says that it is swamped, truly or not, all pieces share one queue, and withheld ones wait there too.
 
-| Round trip | Before the ration, and news from boxes | With both |
-|---|--:|--:|
-| 80 ms | 4.0 s | 6.0 s |
-| 200 ms | 5.4 s | 13.1 s |
-
-A ration that opens faster, or that counts no slow look as in vain, would shorten these. Neither was tried: only a large close can show whether the storm would come back.
+A replica knows whether a shard is late. If it told members, they would need no first copy. That was not tried.

@@ -4,7 +4,7 @@ Someone who had not written them read four changes, and tried them: [boxes that 
 
 ## Found
 
-[Rationed shares waited past their poll's deadline](rationed-shares-outwaited-their-poll.md). The failure is mended, and a delay remains.
+[Rationed shares waited past their poll's deadline](rationed-shares-outwaited-their-poll.md). The failure is mended, and so is most of the delay.
 
 ## What held
 

@@ -52,9 +52,11 @@ func (c *notedConn) Close() error {
 	return c.Conn.Close()
 }
 
-func play(t *testing.T, shards int, test func(*rig)) {
+func play(t *testing.T, shards int, test func(*rig)) { playAt(t, shards, 20*time.Millisecond, test) }
+
+func playAt(t *testing.T, shards int, roundTrip time.Duration, test func(*rig)) {
 	r := new(rig)
-	config := bubble.Config{Replicas: 3, Shards: shards, RoundTrip: 20 * time.Millisecond}
+	config := bubble.Config{Replicas: 3, Shards: shards, RoundTrip: roundTrip}
 	config.Genesis = func(g *genesis.Genesis) { g.Edition = genesis.FifthEdition }
 	config.Operator = func(node *bubble.Node, c *operator.Config) {
 		r.registries.Store(node, c.Metrics)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // isCrowded is one replica's word, and so may only slow a piece.
@@ -17,50 +18,64 @@ func (c *Courier) isCrowded() bool { return c.ledger.Pool.Rush.Load() || c.ledge
 // ensure gives the piece to each of Q replicas in turn, unless that one says that it has no need of it.
 // Stages often last because other members are slow, and to ask costs far less than to send.
 // One that cannot answer in a rush is spared a piece that is said to be taken: the seat sees to it later that this was true.
-func (s *sending) ensure(ctx context.Context) (err error) {
-	report := func(worth) {}
-	if s.isCrowded() {
-		if report = s.awaitRation(ctx); ctx.Err() != nil {
-			return rpc.Refusal(ctx.Err())
-		}
-	}
-	began := time.Now()
-	for turn := range s.quorum {
+func (s *sending) ensure(ctx context.Context) error {
+	report := s.awaitRation(ctx)
+	defer report(harmless)
+	for turn := 0; turn < s.quorum && ctx.Err() == nil; turn++ {
 		atReplica, settled := s.ledger.Pool.Insist(ctx, turn), s.settled.Load()
-		wanted, err := s.isWanted(atReplica)
-		if !wanted || (err != nil && (ctx.Err() != nil || (settled && s.ledger.Pool.Rush.Load()))) {
-			continue
+		if turn > 0 || settled || s.held.Load() { // or the log can hardly have it
+			wanted, err := s.isWanted(atReplica)
+			if !wanted || (err != nil && (ctx.Err() != nil || (settled && s.ledger.Pool.Rush.Load()))) {
+				continue
+			}
+			if settled && err == nil { // the log belies the carrier
+				report(needed)
+			}
 		}
-		if settled && err == nil { // the log belies the carrier
+		err := s.relay(atReplica)
+		if s.held.Load() {
+			report(inVain)
+		} else if err == nil { // the copy has overtaken the piece
 			report(needed)
 		}
-		sent := time.Now()
-		err = s.relay(atReplica)
-		if !s.held.Load() && (time.Since(sent) < longestPatience || s.isUnreached(s.Job)) { // the copy has overtaken the piece
-			report(needed)
-		}
-		if report(inVain); err != nil {
+		if err != nil && !isNeedless(err) {
 			return err
 		}
 	}
-	if time.Since(began) < quickLook {
-		report(harmless)
-	}
-	report(inVain)
 	return rpc.Refusal(ctx.Err())
 }
 
-// awaitRation leaves the queue in good time if no box is at work on the piece. Those ahead of it may all be
-// in vain, as when their polls lack members, and their turns would then outlast its window.
+// awaitRation returns once the piece has had its turn, or has no more need of one.
 func (s *sending) awaitRation(ctx context.Context) (report func(worth)) {
-	ctx, leave := context.WithCancel(ctx)
-	defer leave()
-	defer time.AfterFunc(min(time.Until(s.halfway()), longestQueue), func() {
-		if s.settled.Load() || !s.held.Load() {
-			leave()
+	began, longest := time.Now(), min(time.Until(s.halfway()), longestQueue)
+	choose := func() *ration { return s.chooseRation(time.Since(began) >= longest) }
+	for r := choose(); r != nil && ctx.Err() == nil; r = choose() {
+		waiting, leave := context.WithCancel(ctx)
+		go sleep.Every(waiting, chooseEvery, func(time.Duration) {
+			if choose() != r {
+				leave()
+			}
+		})
+		report, err := r.await(waiting, s.Errand)
+		if leave(); err == nil {
+			return report
 		}
-	}).Stop()
-	return s.ration.await(ctx, s.Errand)
+	}
+	return func(worth) {}
+}
+
+// chooseRation returns nil unless there is a sign that a detour would do harm.
+// An overdue piece has waited so long that the turns of those ahead of it might outlast its window.
+func (s *sending) chooseRation(overdue bool) *ration {
+	switch {
+	case overdue && (s.settled.Load() || !s.held.Load()):
+		return nil
+	case s.ledger.Pool.Swamped():
+		return s.whileSwamped
+	case s.ledger.Pool.Rush.Load() && !s.settled.Load() && !s.refused.Load():
+		return s.rationOf(s.Job.Requested.Shard)
+	}
+	return nil
 }
 
 // isWanted is true unless a replica says otherwise. It asks for a later stage, so that
@@ -81,10 +96,8 @@ func (s *sending) relay(ctx context.Context) error {
 		return rpc.Refusal(ctx.Err())
 	}
 	s.detoured()
-	if _, err := s.ledger.Submit(ctx, s.request); !isNeedless(err) {
-		return err
-	}
-	return nil
+	_, err := s.ledger.Submit(ctx, s.request)
+	return err
 }
 
 func hasMember[M interface{ GetMember() uint32 }](accepted []M, member int) bool {

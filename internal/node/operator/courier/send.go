@@ -54,8 +54,10 @@ type sending struct {
 	combined sync.Map
 	// settled says that some carrier claims that the log has no more need of it.
 	settled atomic.Bool
-	// held says that some carrier has answered, and that the boxes have not refused it since.
+	// held says that so many boxes have had it at once that one is honest, and that they have not refused it since.
 	held atomic.Bool
+	// refused says that most boxes will not have it.
+	refused atomic.Bool
 }
 
 // begin sends the piece by the best way, and returns once that has had its time.
@@ -63,8 +65,8 @@ func (s *sending) begin(ctx context.Context) error {
 	if shard := s.shardOf(s.Job); shard != nil {
 		s.carry(ctx, shard)
 	} else if shard, err := s.boxes.Shard(s.Job.Requested.Shard); err == nil && s.isCrowded() {
-		go s.carry(ctx, shard) // they may only be slow, and the other way is rationed
-	} else if err := s.relay(ctx); err != nil {
+		go s.carry(ctx, shard) // they may only be slow, and the other way may be rationed
+	} else if err := s.relay(ctx); err != nil && !isNeedless(err) {
 		return err
 	} else {
 		sleep.For(ctx, s.patience(s.Errand))
@@ -78,7 +80,6 @@ func (s *sending) carry(ctx context.Context, shard *boxclient.Shard) {
 	moved, arrived := make(chan struct{}, 1), make(chan struct{}, 1)
 	delivery := boxclient.Delivery{Job: s.Job.Id, Write: s.request.Write, Attachment: s.Attachment}
 	delivery.Heard = func(keeper uint32, response *api.CarryResponse) {
-		s.held.Store(true)
 		sleep.Wake(arrived)
 		if len(response.Shares) > 0 && s.Combine != nil {
 			s.combine(carrying, shard, keeper, response.Shares)
@@ -86,7 +87,11 @@ func (s *sending) carry(ctx context.Context, shard *boxclient.Shard) {
 	}
 	var assured atomic.Pointer[time.Time]
 	assured.Store(new(time.Time))
-	delivery.Assured = func(until time.Time) { assured.Store(&until) }
+	delivery.Assured = func(until time.Time) {
+		if assured.Store(&until); time.Until(until) > 0 {
+			s.held.Store(true)
+		}
+	}
 	upload := func() error {
 		go func() {
 			// Too late is how a spare piece ends. Any other refusal sends it to the replicas at once.
@@ -94,6 +99,7 @@ func (s *sending) carry(ctx context.Context, shard *boxclient.Shard) {
 				s.settled.Store(true)
 			} else if carrying.Err() == nil {
 				s.held.Store(false)
+				s.refused.Store(true)
 				giveUp()
 			}
 			sleep.Wake(arrived)

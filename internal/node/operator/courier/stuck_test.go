@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/load"
@@ -57,11 +56,8 @@ func TestPollsThatAreStuckKeepNoWithheldShareFromTheReplicas(t *testing.T) {
 }
 
 // The limit is twice what is promised, since these members are far away.
-func TestBugAWithheldShareWaitsBehindPollsThatAreStuck(t *testing.T) {
+func TestAWithheldShareDoesNotWaitBehindPollsThatAreStuck(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
-		return
-	}
 	play(t, 1, func(r *rig) {
 		job := r.behindStuckPolls(withholdings["said to be taken"])
 		if took := time.Duration(job.Final.TimeMs-job.Closed.TimeMs) * time.Millisecond; took >= 10*time.Second {

@@ -19,6 +19,8 @@ const (
 	spareListensAhead = 500 * time.Millisecond
 	// boxPatience is how long each box has to prove a total of which the replica has spoken.
 	boxPatience = 250 * time.Millisecond
+	// longestBoxPatience leaves a far member that reaches no box time to give its share within the 5 s for which it must be live.
+	longestBoxPatience = 500 * time.Millisecond
 	// endPatience takes its place for an end, which is in no hurry, and while the replica has no time to spare.
 	endPatience = time.Second
 	// After so many patiences a replica is asked. Enough boxes have been by then that one is honest.
@@ -129,7 +131,7 @@ func (s *Seat) awaitsBoxes() bool {
 	if s.listen.kind == 0 {
 		return !s.reached(e.dueAt)
 	}
-	patience := s.scaled(boxPatience)
+	patience := min(s.scaled(boxPatience), longestBoxPatience)
 	if s.heard.GetStage().Final() || s.swamped() {
 		patience = max(patience, endPatience)
 	}
