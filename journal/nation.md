@@ -288,6 +288,7 @@ The voters' columns are from one of their 88 machines, and leave out those who n
 
 1. **From 70 s, single slow boxes.** A store ends with the slowest of three boxes, and all four were asked in turn. One of the large poll's lost 26 to 43% of its time to its host, and its shard took 4,500 a second of the 10,000.
    Another shard took 2,200 of its 3,300, with one box 52% stolen and the other three 70% idle. Until 120 s only such shards' windows were full.
+   Late copies were overtaken, so those two boxes kept only three fifths and a third of their shards' stores. We infer that the overtaken stores took over a second, which shrinks a window.
 2. **From 80 s, their voters' stubs.** A pause went by the gateway's pace in all shards. So each gateway called back 2,800 voters a second, for a shard to which it could send 140. By 125 s that had filled the gateways.
 3. **From 125 s, the windows.** A full gateway's own checks, and an uneven ledger, took stores past their aim of 1 s. Every shard's window fell to about half, with the boxes over half idle. About 600,000 voters were waiting at 166 s.
 4. **From 166 s, turns among 704 connections.** Each waiting voter went on to six or more gateways. [Uploads pass stubs](stubs-wait-aside.md), but only on their own connection, and each connection had 64 reads in its turn.
@@ -311,7 +312,8 @@ Each cause was first shown by itself. Each figure is from one run.
 | Two of 1,500 | 2,000 | 3,000 | 3,000 |
 
 With one gateway and equal boxes it costs 5%. A mark of one and a half times cost 13% with four gateways, and a memory of 1.5 s cost 18% with one. The slow box fetches later what it was not sent.
-On real nodes, offered 2,000 a second, with one box stopped for nine tenths of the time, receipts rose from 1,100 to 2,000. With it stopped for two thirds, the old build kept up, and the new one was 3 s slower. The machine was crowded.
+The model has no second asking of a late box, so its first column is too low.
+**Real nodes did not show the gain.** They were offered 2,000 a second, with one box stopped for half to nine tenths of the time. In three of four pairs the old build kept up too, and in one of those the new one was 3 s slower. In the other, on a crowded machine, receipts rose from 1,100 to 2,000. The slow box's share of the stores fell from 52 to 30%.
 
 **A window is not blamed for up to 1.5 s at the gateway's own checks and at the ledger.** In the same model, with 0 to 2 s at the ledger, the boxes were half idle, and are now over 90% busy. A ballot in a backlog may so take that much longer.
 The first version took that time off each store's. That also hid it from the aim, and with syncs of 300 ms real nodes gave half of their rate. It now only ever raises the aim.
