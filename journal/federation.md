@@ -331,3 +331,7 @@ The replicas' hosts took 21% of their time, against 12% in the sixth run, which 
 **Everybody waited for the boxes' line.** About 1,000 to 1,800 polls were under way, and each held its place for about 2 s: batches had made the way longer, and 2 s is what the line took for a queue. So it stayed near its floor. The last tenth of the polls were last only by their turn.
 
 **Wrong guess:** that with cheaper replicas the line would widen by itself.
+
+### With a wider line
+
+9. **A quarter of `federation` now ends well within 20 s. Does the whole?** The replicas do not divide their work, so a part cannot say. Each gateway keeps its eight cores, and the operators get four more machines, which makes 512 cores.
