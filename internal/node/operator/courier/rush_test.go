@@ -23,7 +23,12 @@ const rushPolls = load.RushShares/2 + 10
 // time from a total to its result, and the copies of shares that members sent the replicas.
 func (r *rig) rush(fault func()) (longest time.Duration, copies float64) {
 	r.t.Helper()
-	spec := r.Spec(30 * time.Second)
+	return r.rushIn(30*time.Second, fault)
+}
+
+func (r *rig) rushIn(untilClose time.Duration, fault func()) (longest time.Duration, copies float64) {
+	r.t.Helper()
+	spec := r.Spec(untilClose)
 	spec.DecryptWindowMs = 2 * decryptWindow.Milliseconds()
 	var opening sync.WaitGroup
 	for range rushPolls {

@@ -10,7 +10,7 @@ import (
 
 // shutOutOfARush has members that reach no box. The promise is to members that are live for 5 s.
 func (r *rig) shutOutOfARush() {
-	r.rush(func() {
+	r.rushIn(70*time.Second, func() { // far polls are slow to open
 		withholdings["out of reach"](r)
 		total := r.AwaitStage(rushPolls, api.Stage_STAGE_DECRYPTING).Closed
 		time.Sleep(time.Until(time.UnixMilli(total.TimeMs).Add(5 * time.Second)))
