@@ -85,6 +85,8 @@ func TestTotalsInLineTakeFewCallsAndBringBytesOnlyWhereNeeded(t *testing.T) {
 			}
 			offers.Wait()
 			time.Sleep(time.Minute)
+			d.mu.Lock()
+			defer d.mu.Unlock()
 			if most := int(test.lasts/convoysApart) + 10; d.calls > most || d.copies != test.wantCopies || len(d.has) != test.wantCopies {
 				t.Errorf("%s: %d calls brought %d copies of %d totals; want at most %d calls, and %d copies", name, d.calls, d.copies, len(d.has), most, test.wantCopies)
 			}
