@@ -773,6 +773,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A lost register could not be made again from its own file](own-file-restored-nothing.md)
 - [A restored folder paid for an election again](restored-folder-paid-for-an-election-again.md)
 - [Deleting a roll could crash the console](deleting-a-roll-crashed-the-console.md)
+- [A sender that hung up could crash a box](hang-up-crashed-a-box.md)
 
 ## Reviews of the fixes
 

@@ -28,11 +28,12 @@ type quietKey struct{}
 func Quietly(w http.ResponseWriter, r *http.Request) (http.ResponseWriter, *http.Request) {
 	reply := &quietReply{ResponseWriter: w}
 	r = r.WithContext(context.WithValue(r.Context(), quietKey{}, reply))
-	switch {
-	case r.Header.Get(progressHeader) == "":
-	case r.ContentLength > LargeBody:
+	if r.Header.Get(progressHeader) == "" {
+		return reply, r
+	}
+	if allowReports(w, r); r.ContentLength > LargeBody {
 		reply.sayReady()
-	default:
+	} else {
 		r.Body = &awaitedBody{ReadCloser: r.Body, reply: reply, due: time.Now().Add(readyAfter)}
 	}
 	return reply, r
