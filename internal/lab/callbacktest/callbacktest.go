@@ -2,6 +2,7 @@
 package callbacktest
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -36,10 +37,14 @@ type call struct {
 
 // Start listens on loopback until the test ends.
 func Start(t testing.TB) *Receiver {
-	calls := make(chan call)
+	calls, path := make(chan call), "/"+rand.Text()
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/elsewhere" {
 			t.Error("a redirect was followed")
+			return
+		}
+		if r.URL.Path != path { // another test's browser may still be calling a server that had this port
+			http.NotFound(w, r)
 			return
 		}
 		body, _ := io.ReadAll(r.Body) // a part would fail its signature
@@ -61,7 +66,7 @@ func Start(t testing.TB) *Receiver {
 		}
 	}))
 	t.Cleanup(server.Close)
-	return &Receiver{server.URL, Secret, t, calls}
+	return &Receiver{server.URL + path, Secret, t, calls}
 }
 
 // Await checks the next call, and returns the function that answers it.
