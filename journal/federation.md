@@ -335,3 +335,44 @@ The replicas' hosts took 21% of their time, against 12% in the sixth run, which 
 ### With a wider line
 
 9. **A quarter of `federation` now ends well within 20 s. Does the whole?** The replicas do not divide their work, so a part cannot say. Each gateway keeps its eight cores, and the operators get four more machines, which makes 512 cores.
+
+### The eighth and ninth runs
+
+**They took 26.9 and 23.0 s, so the aim of 20 s is missed. The ninth failed the checker, because a box crashed.** Both ran at 9c6536de on the same 512 cores, for 230 core-hours together. Some machines had no AVX-512. Profiles were taken in the ninth.
+That box [ended by itself](bugs/hang-up-crashed-a-box.md) at 131 s and stayed down, which was its only violation. In both runs all five faults landed, every poll was complete, and 400 were audited.
+
+| | Eighth | Ninth |
+|---|--:|--:|
+| From the first close to the last tally, s | 27.9 | 24.0 |
+| The limit; the limit as built, which is now the boxes' busy time | 1.7; 14.3 | 1.7; 12.8 |
+| Keys: half, 90%, last | 2.0, 2.4, 5.9 | 2.0, 2.5, 6.3 |
+| Seals | 0.02, 2.3, 3.8 | 0.02, 1.0, 2.4 |
+| Totals | 11.9, 17.4, 23.7 | 9.9, 14.9, 21.3 |
+| Results | 13.5, 20.0, 26.1 | 11.8, 17.2, 22.6 |
+| Checked tallies | 13.9, 20.5, 26.9 | 12.2, 17.8, 23.0 |
+| Shards' last tallies: the middle one, the last | 22.8, 26.9 | 19.5, 23.0 |
+| Polls that waited for a threshold, and are not in those | 1, until 33.4 s | 0 |
+| Receipts: typical; the slowest 1% | 0.66; 1.4 | 0.65; 1.1 |
+| Voters lost, all in the last 0.1 s; owed | 139; 0 | 97; 0 |
+| Results that warn; of those, lost nobody | 3,090; 2,959 | 3,071; 2,977 |
+| All nodes' CPU for a poll's close; for its whole life, ms | 187; 1,542 | 150; 1,502 |
+
+| Until 90% of the tallies: computing, sending, on disk, taken by the host, waiting | Eighth | Ninth |
+|---|--:|--:|
+| Replicas, one of them dead | 23, 13, 1, 3, 59 | 25, 14, 1, 3, 57 |
+| Boxes | 31, 26, 1, 8, 34 | 32, 27, 1, 5, 35 |
+| Operators | 29, 22, 1, 11, 37 | 29, 22, 1, 8, 41 |
+| Gateways | 10, 12, 0, 9, 69 | 10, 13, 0, 10, 68 |
+| Observers | 9, 6, 0, 17, 68 | 9, 6, 0, 6, 79 |
+| The busiest machine of the replicas; boxes; operators | 66; 94; 96 | 63; 84; 95 |
+
+About three quarters of the boxes' and operators' waiting was while polls awaited their totals. A poll's whole life cost 1,128 ms in the seventh run. Keys and ballots were dearer here too, so we take the machines for most of that difference, but no run compared the builds on the same ones.
+
+### What stands in the way of 20 s now
+
+- **The busiest boxes and operators, and no longer the replicas.** From 11 to 17 s about 1,450 polls ended a second in the ninth run. Some machines of both kinds were then full, and nearly half of their busy time was the kernel's and the tunnels'. More of those machines would help, where before only quicker replicas could.
+- **The first four seconds.** Under 2,000 polls ended in them, since the line begins narrow and the leader dies.
+- **The tail, of 5 to 6 s.** A shard that lacks a box must use all its other three. Such shards had 39% of the last tenth in the ninth run and 26% in the eighth, against 8 and 12% of the rest.
+- **The largest operators commit to their shares during the close.** In the ninth run two of the five largest spent 63% of their time on that, in `ResumeShare`, which can be done ahead. That is the first thing to try. A box's profile is flat: checking shares 15%, system calls 14% and the collector 8%.
+
+A replica kept 132 KB for each poll, against 104 in the sixth run. [The likely cause](a-close-in-the-seventh-run.md) is the part of its log that no snapshot has yet replaced.
