@@ -43,7 +43,7 @@ func Start(t testing.TB) *Receiver {
 			t.Error("a redirect was followed")
 			return
 		}
-		if r.URL.Path != path { // another test's browser may still be calling a server that had this port
+		if r.URL.Path != path && r.Header.Get("webhook-id") == "" { // another test's browser may still be calling a server that had this port
 			http.NotFound(w, r)
 			return
 		}
