@@ -262,6 +262,7 @@ before this repository and is not in it.
 | [a-line-far-apart](a-line-far-apart.md) | why the line stayed narrow at 80 ms, where a poll's time in it goes, and how spares take dead members' places |
 | [the-final-figures](the-final-figures.md) | every run of one late build, beside 2.1 and in overload |
 | [the-figures-of-version-4](the-figures-of-version-4.md) | every run beside 3.1 and version 1, one shard against two, and where the time goes |
+| [the-figures-of-version-4-1](the-figures-of-version-4-1.md) | every run beside 4.0, each change's own gain, and why `rush` and `noon` still miss |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | the runs of `rush` and the overloads, in versions 3.0 and 3.1 |
 | [a-newcomer-to-version-3](a-newcomer-to-version-3.md) | version 2's programs, an upgrade by hand, and which commands and pages got slower |
 | [last-schedules-of-version-3](last-schedules-of-version-3.md) | 200,000 new schedules, and why 68 failed |
