@@ -21,7 +21,7 @@ import (
 //go:embed certificate.html
 var certificateHTML string
 
-// A Certificate is one page for officers to sign, of an election or of one poll.
+// A Certificate is one page for officers to sign, of an election or of one poll, with a schedule of all totals behind it.
 type Certificate struct {
 	Title     string             `json:"title"`
 	Organiser string             `json:"organiser,omitempty"`
@@ -67,12 +67,14 @@ type Certified struct {
 	Warning string `json:"warning,omitempty"`
 	// Archive is the SHA-256 of its file, in hex.
 	Archive string `json:"archive,omitempty"`
+	// Schedule is nil if it has no result.
+	Schedule *Schedule `json:"schedule,omitempty"`
 }
 
 // CertifiedForm is the extension under which a console saves a result's [Certified], as JSON.
 const CertifiedForm = "line"
 
-// Certify returns all of a result's line but its Archive.
+// Certify returns all of a result's line but its Archive and its Schedule.
 func Certify(result *observing.Result) Certified {
 	v := New(result)
 	line := Certified{Poll: v.Poll, Title: v.Title, Voters: v.Voters, Ballots: v.Ballots}

@@ -145,6 +145,8 @@ func TestASecretaryRunsAnElection(t *testing.T) {
 	certificate.await("main", "Elected: Ada")
 	certificate.await("main", fmt.Sprintf("with %d members", *electionSize))
 	certificate.inspectAtBothWidths("certificate")
+	certificate.await("#schedule", fmt.Sprint("Eve ", regions-1))
+	evaluate[bool](certificate, `document.getElementById("schedule").hidden = true`) // which leaves the page that is signed
 	printed, err := chromedp.Call(certificate.ctx, cdppage.PrintToPDF, cdppage.PrintToPDFParams{})
 	must(t, err)
 	if *screenshots != "" {

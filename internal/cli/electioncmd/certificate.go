@@ -28,10 +28,11 @@ func certificateCommand() *cobra.Command {
 	var paperPath string
 	cmd := &cobra.Command{
 		Use:   "certificate FOLDER|ARCHIVE",
-		Short: "Audit an election's archives, and print one page for signing",
+		Short: "Audit an election's archives, and print a certificate for signing",
 		Long: `Audit a folder from "election export", or one poll's archive, and print a certificate
 as HTML. It has the network, the roll's size and digest, each contest's turnout and
-result, each archive's SHA-256, and the audit's verdict. It exits as "election audit" does.
+result, each archive's SHA-256, and the audit's verdict, on one page. Behind that is a
+schedule of every total. It exits as "election audit" does.
 
 The roll's digest and the results are read from the network, and must match the archives.`,
 		Example: "  quorumglass election certificate election-8 > certificate.html",
@@ -171,5 +172,7 @@ func lineOf(ctx context.Context, s *command.Session, c *client.Client, report *a
 			return resultview.Certified{}, err
 		}
 	}
-	return resultview.Certify(result), nil
+	line := resultview.Certify(result)
+	line.Schedule = resultview.New(result).Schedule()
+	return line, nil
 }

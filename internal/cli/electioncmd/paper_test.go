@@ -132,7 +132,7 @@ func TestPaperIsAddedAndNobodyCountsBothWays(t *testing.T) {
 	file := u.Read(folder + "/paper.json")
 	u.Says("election audit "+folder, "nobody who was struck off voted online")
 	u.Says(fmt.Sprintf("audit %s/poll-%d.zip --paper %[1]s/paper.json", folder, id), "none of the 5 who are struck off")
-	u.Says("election certificate "+folder, "3 online, 4 on paper", "Elected: Bram", "Paper (Ada: 4.5, Bram: 20.5)", fmt.Sprintf("%x", sha256.Sum256([]byte(file))))
+	u.Says("election certificate "+folder, "3 online, 4 on paper", "Elected: Bram", "Paper (Ada: 4.5, Bram: 20.5)", "Votes, by weight", "<td>20.5</td>", fmt.Sprintf("%x", sha256.Sum256([]byte(file))))
 
 	u.Write(folder+"/paper.json", strings.Replace(file, `["0","4"]`, `["4","0"]`, 1))
 	for _, line := range []string{results, "election audit " + folder, "election certificate " + folder} {

@@ -121,6 +121,16 @@ func certificate(w http.ResponseWriter, r call) error {
 	}
 	for i, contest := range of.Contests {
 		page.Contests[i].Archive = backup.SHA256(contest.Archive.Path)
+		if !contest.HasResult || contest.Stage == organiser.Failed {
+			continue
+		}
+		saved, err := r.desk.Result(contest.ID, "json")
+		if err != nil {
+			return err
+		}
+		if page.Contests[i].Schedule, err = resultview.ScheduleIn(saved); err != nil {
+			return err
+		}
 	}
 	log, err := r.desk.LogSummary(r.poll)
 	if err != nil {
