@@ -182,6 +182,25 @@ func IsArchiveOf(path string, job *api.Job) bool {
 	return err == nil && saved.Id == job.Id && saved.GetFinal().GetTimeMs() == job.GetFinal().GetTimeMs()
 }
 
+// AddMissingRelease is [AddRelease] if the poll has been released since its archive was saved. It reports whether it had.
+func AddMissingRelease(ctx context.Context, c *client.Client, path string, job *api.Job) (bool, error) {
+	if !job.Spec().Locked() || job.Stage != api.Stage_STAGE_COMPLETE {
+		return false, nil
+	}
+	archive, err := zip.OpenReader(path)
+	if err != nil {
+		return false, err
+	}
+	_, absent := fs.Stat(archive, releaseFile)
+	if archive.Close(); absent == nil {
+		return false, nil
+	}
+	if proof, err := c.ReleaseProof(ctx, job.Id); proof == nil || err != nil {
+		return false, err
+	}
+	return true, AddRelease(ctx, c, path)
+}
+
 func recordIn(archive fs.FS) (*api.Job, error) {
 	file, err := archive.Open(pollFile)
 	if err != nil {

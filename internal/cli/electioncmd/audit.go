@@ -27,7 +27,8 @@ func exportCommand() *cobra.Command {
 		Use:   "export ELECTION",
 		Short: "Save every contest's archive in one folder",
 		Long: `Save every contest's archive in one folder, which "election audit" takes. If it is cut
-short, run it again: it saves those that the folder lacks, and replaces none.`,
+short, run it again: it saves those that the folder lacks. One that was saved while its
+result was locked gets the release, if there has been one since.`,
 	}
 	cmd.Flags().StringVarP(&dir, "output", "o", "", "the `folder` (default election-N)")
 	return onElection(cmd, func(ctx context.Context, r run) error {
@@ -43,7 +44,17 @@ short, run it again: it saves those that the folder lacks, and replaces none.`,
 					return command.WithHint(command.Usagef("%s is not an archive of poll %d as the network now has it, as can be after a reset", path, job.Id),
 						"move it elsewhere, and export again")
 				}
-				v.Kept = append(v.Kept, path)
+				asking, cancel := r.LimitStall(ctx)
+				defer cancel()
+				isAdded, err := organiser.AddMissingRelease(asking, r.client, path, job)
+				switch {
+				case err != nil:
+					return command.WithHint(err, "%s is unchanged, and has no release", path)
+				case isAdded:
+					v.Files = append(v.Files, path)
+				default:
+					v.Kept = append(v.Kept, path)
+				}
 				return nil
 			}
 			if r.Contests[place].IsForgotten() {

@@ -95,6 +95,8 @@ func TestAWholeElectionEqualsASeparateCount(t *testing.T) {
 	u.Run(fmt.Sprint("election close ", id))
 	u.Run("key new other.key")
 	u.Refused(command.ExitRefused, "in 5 of 5 contests", fmt.Sprintf("election results %d --key other.key", id))
+	u.Says(fmt.Sprintf("election export %d -o saved", id), "Saved 5 of")
+	u.Says(fmt.Sprintf("election export %d -o saved", id), "Saved 0 of")
 	u.Run(fmt.Sprint("election release ", id))
 
 	var outcomes []string
@@ -119,14 +121,14 @@ func TestAWholeElectionEqualsASeparateCount(t *testing.T) {
 	}
 	u.Says(fmt.Sprintf("election results %d --html", id), "<h1>Elections 2027</h1>", "For Region: South or East. 10 of 12 voted", "was not met")
 
-	u.Run(fmt.Sprintf("election export %d -o saved", id))
+	u.Says(fmt.Sprintf("election export %d -o saved", id), "Saved 5 of") // each of which gets its release
 	for _, target := range []any{id, "saved"} {
 		if audited := u.ask("election audit %v", target); !audited.Established || !slices.Equal(audited.Polls, made.Polls) {
 			t.Errorf("the audit of %v gives %+v", target, audited)
 		}
 	}
 	digest := sha256.Sum256([]byte(u.Read(fmt.Sprintf("saved/poll-%d.zip", made.Polls[2]))))
-	u.Says("election certificate saved", "The audit passed", "with 18 members", "10 of 12", "Elected: Gus", "was not met", fmt.Sprintf("%x", digest))
+	u.Says("election certificate saved", "The audit passed", "with 18 members", "10 of 12", "Elected: Gus", "was not met", "Stage 1: first preferences", fmt.Sprintf("%x", digest))
 	u.Says(fmt.Sprintf("election certificate saved/poll-%d.zip", made.Polls[2]), "result: Council of the South and East", fmt.Sprintf("%x", digest))
 	os.Remove(filepath.Join(u.Dir, "saved", fmt.Sprintf("poll-%d.zip", made.Polls[1])))
 	u.Refused(command.ExitUnavailable, `"Seat for the North" is missing`, "election audit saved")
