@@ -299,7 +299,11 @@ func (d *Desk) Review(ctx context.Context, id string) (*Review, error) {
 	if members := proposed.crowds.Size().Voters; members > 0 {
 		review.Voters, review.Spare = members, spec.MaxVoters-members
 	}
-	review.Terms = plan.Terms(spec, proposed.details, cmp.Or(proposed.crowds.Size(), proposed.voters.Size()))
+	size := cmp.Or(proposed.crowds.Size(), proposed.voters.Size())
+	if warning := organising.QuorumWarning(spec, size); warning != "" {
+		review.Warnings = append(review.Warnings, warning+".")
+	}
+	review.Terms = plan.Terms(spec, proposed.details, size)
 	forecasts, err := plan.Forecast(spec, proposed.voters, proposed.crowds)
 	if err != nil {
 		return nil, err
