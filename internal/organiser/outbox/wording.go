@@ -25,7 +25,10 @@ var DefaultWording = english.wording(false)
 var RollInvitation = english.wording(true).Invitation
 
 var (
-	placeholder  = regexp.MustCompile(`\{+ *[\pL_][\pL\d_ -]*\}+`)
+	// A heading may have any sign but a brace.
+	placeholder = regexp.MustCompile(`\{+[^{}\n]*\}+`)
+	// braced is a placeholder, or one that has lost a brace.
+	braced       = regexp.MustCompile(placeholder.String() + `|\{[^{}\s]*|[^{}\s]*\}`)
 	placeholders = []string{"{name}", "{title}", "{organiser}", "{contact}", "{opens}", "{closes}", "{link}", "{second_link}"}
 )
 
@@ -79,7 +82,7 @@ func checkText(text store.Text, known []string) error {
 	if !strings.Contains(text.Body, "{link}") || strings.TrimSpace(text.Subject) == "" {
 		return problem.Problem("A message needs a subject, and {link} where the voter's link is to go.")
 	}
-	for _, word := range placeholder.FindAllString(text.Subject+"\n"+text.Body, -1) {
+	for _, word := range braced.FindAllString(text.Subject+"\n"+text.Body, -1) {
 		if !slices.Contains(known, word) {
 			return problem.Newf("Nothing is filled in for %s, so voters would see it as it is. These are: %s.", word, strings.Join(known, ", "))
 		}
