@@ -71,6 +71,9 @@ func Shrink(file []byte) (URL, error) {
 	if err != nil {
 		return "", fmt.Errorf("it is damaged: %w", err)
 	}
+	if format == "webp" {
+		expandRange(whole)
+	}
 	small := imaging.Fit(whole, side, side, imaging.Lanczos)
 	var jpeg, png bytes.Buffer
 	err = errors.Join(

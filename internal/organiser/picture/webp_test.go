@@ -6,13 +6,9 @@ import (
 	"image/color"
 	"testing"
 
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
-func TestBugWhiteTurnsGreyInALossyWebP(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestWhiteStaysWhiteInALossyWebP(t *testing.T) {
 	const allWhite URL = "data:image/webp;base64,UklGRjIAAABXRUJQVlA4ICYAAADQAgCdASogACAAPpFEnUqlo6KhqAgAsBIJaQAAPaOgAP74TQAAAA=="
 	url, err := Shrink(allWhite.Bytes())
 	if err != nil {
