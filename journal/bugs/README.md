@@ -29,7 +29,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [The timer kept an early voter from gateways that 3.1 reached](timer-kept-voters-from-gateways.md)
 - [A member that starts beside a silent replica gives no share for 5 s](member-starts-beside-a-silent-replica.md)
 - [Full disks and dead boxes hide results and receipts](full-disks-and-dead-boxes-hide-results.md)
-- [Five outputs that leave out or spoil what an organiser needs](outputs-that-lose-or-spoil.md)
 - [Two parties that were replaced in turn left a poll that could not be counted](replaced-parties-fail-an-open-poll.md)
 - [What liars can still do, and other leads that now have tests](what-liars-can-still-do.md)
 - [Settings that an open wide poll forbids are reported as unsettled](refused-settings-called-unsettled.md)
@@ -64,6 +63,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A voter's only gateway can hide their poll](liar-hides-a-voters-poll.md)
 - [A contest's size never falls](contest-size-never-falls.md)
 - [A restarted gateway asked the ledger about every voter](restart-slows-open-polls.md)
+- [Five outputs that left out or spoilt what an organiser needs](outputs-that-lose-or-spoil.md)
 - [A thin picture used up the console's memory](thin-picture-kills-the-console.md)
 - [A draft with a conditional question and an error made the console panic](conditional-draft-panics.md)
 - [Far keepers or slow disks cut a gateway to 70 ballots a second](far-keepers-shrink-the-window.md)

@@ -1,13 +1,13 @@
-# Five outputs that leave out or spoil what an organiser needs
+# Five outputs that left out or spoilt what an organiser needs
 
 **Found by.** An independent test of version 4.0, in plain use of the commands.
 
-**Open.** No fix has been tried. Each test is expected to fail.
-
-| Showed | Cause | What might mend it | Test |
+| Showed | Cause | Fix | Test |
 |---|---|---|---|
-| The certificate of ten contests with paper names the winners, and has no totals. Nor has one of a contest with over six candidates | It drops them to fit one page | Keep the page to sign, and add a schedule of all totals | `TestBugACertificateOfTenContestsHasNoTotals` |
-| The `election export` that a release asks for saves nothing, and leaves the locked archives | `IsArchiveOf` compares only the poll's record, and a release is no part of that | Replace or refuse an archive that lacks a logged release | `TestBugAnExportAfterAReleaseKeepsTheLockedArchive` |
-| A quorum of 30 at the top of an election's file holds for a region of 20, which can elect nobody | `Draft.Warnings` checks only the minimum of ballots | Check the quorum too | `TestBugAQuorumAboveAContestsElectorateGetsNoWarning` |
-| `{Unit #}` and `{Branch/Site}` are mailed as they are. So is a heading with a full stop or a Hindi vowel sign | The pattern of a placeholder takes only letters, digits, spaces and dashes | Match the roll's own headings, and refuse all other braces | `TestBugBracesAroundAHeadingWithASignAreMailedAsTheyAre` |
-| In a lossy WebP, white becomes 235 and black 16 | Go's decoder takes VP8's limited range for JPEG's full one | Expand the range in `Shrink` | `TestBugWhiteTurnsGreyInALossyWebP` |
+| The certificate of ten contests with paper named the winners, and had no totals. Nor had one of a contest with over six candidates | It dropped them to fit one page | The page to sign stays, and a schedule behind it has every total. The console makes that from a result's saved JSON, so results that 4.0 saved get one too | `TestACertificateOfManyContestsAndCandidatesHasEveryTotal` |
+| The `election export` that a release asks for saved nothing, and left the locked archives | It compared only the poll's record, and a release is no part of that | A kept archive gets a logged release that it lacks. It is not fetched again, since the network may have dropped its ballots | `TestAWholeElectionEqualsASeparateCount` |
+| A quorum of 30 at the top of an election's file held for a region of 20, which could elect nobody | Only the minimum of ballots was checked | `QuorumWarning`. It is no refusal, since members may join | `TestAQuorumAboveAContestsElectorateGetsAWarning` |
+| `{Unit #}` and `{Branch/Site}` were mailed as they are. So was a heading with a full stop or a Hindi vowel sign | The pattern of a placeholder took only letters, digits, spaces and dashes | Any heading is filled in, and all other braces are refused | `TestBracesAreFilledInOrRefused` |
+| In a lossy WebP, white became 235 and black 16 | Go's decoder takes VP8's limited range for JPEG's full one | `Shrink` expands the range | `TestWhiteStaysWhiteInALossyWebP` |
+
+**Cost.** A certificate prints on more than one page. A message can have no brace as plain text.
