@@ -5,7 +5,6 @@ import (
 	"image"
 	"image/color"
 	"testing"
-
 )
 
 func TestWhiteStaysWhiteInALossyWebP(t *testing.T) {
