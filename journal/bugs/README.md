@@ -16,7 +16,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A cancelled contest is not found once it is outlived, if an earlier one was launched again](outlived-contest-after-a-relaunch.md)
 - [A backlog near a close starves its own ballots](backlog-near-a-close.md)
 - [A crowd of changes from new devices collapsed](changes-from-new-devices-collapse.md)
-- [Beside a dead box, one whose syncs take over 3 s lets no ballot through](slow-box-beside-a-dead-one.md)
 - [One poll's opening rush shut out others' voters, with no warning](opening-rush-left-no-warning.md)
 - [Gateways that lag get more requests, and so lag more](lag-feeds-itself.md)
 - [Replicas that restart together can take over 2 s to serve, and voters in line are lost](slow-restart-loses-voters.md)
@@ -25,7 +24,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Replicas that stop applying can have the members of a short window blamed](lag-blames-a-short-window.md)
 - [A lying box beside a dead one has live members named](lying-box-shows-false-service.md)
 - [Four waits at gateways and boxes](waits-at-gateways-and-boxes.md)
-- [Boxes whose disks hang on dealings are ready, and polls are sold on them](hung-boxes-are-ready-and-sold.md)
 - [The timer kept an early voter from gateways that 3.1 reached](timer-kept-voters-from-gateways.md)
 - [A member that starts beside a silent replica gives no share for 5 s](member-starts-beside-a-silent-replica.md)
 - [Full disks and dead boxes hide results and receipts](full-disks-and-dead-boxes-hide-results.md)
@@ -167,6 +165,8 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Two timely voters could be refused after the close with no warning](refused-after-the-close-unwarned.md)
 - [A vote that was run again gave half of a ballot another change code](rerun-drew-another-change-code.md)
 - [A large election's list of polls could not be decoded](dense-list-of-a-roll.md)
+- [Beside a dead box, one whose syncs took over 3 s let no ballot through](slow-box-beside-a-dead-one.md)
+- [Boxes whose disks hang on dealings were ready, and polls were sold on them](hung-boxes-are-ready-and-sold.md)
 - [A voter needed the ledger before their first stub, and nothing warned](voter-needed-the-ledger-before-a-stub.md)
 - [A holder's proxies waited for the receipt of their own vote](proxies-waited-for-a-receipt.md)
 - [A cancelled contest stayed on the ballot](cancelled-contest-stayed-on-the-ballot.md)

@@ -52,7 +52,7 @@ type Tunables struct {
 	Retry, LongestRetry time.Duration
 	// Rejoin is the pause between a starting box's questions to a ledger that is out. It does not grow, since receipts wait for it.
 	Rejoin time.Duration
-	// Stall is how long a write may take before the box says that its disk hangs.
+	// Stall is how much longer than the last a write may take before the box says that its disk hangs.
 	Stall time.Duration
 	// TidyEvery is the time between two rounds of deleting.
 	TidyEvery time.Duration

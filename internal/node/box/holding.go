@@ -25,9 +25,11 @@ func (o *opening) nearsReserve() bool { return o.checkFree(partOfReserve(1.5)) !
 
 // StoreWork is reached only by the shard's boxes: see [limits.of].
 func (s service) StoreWork(ctx context.Context, request *api.StoreWorkRequest) (*api.StoreWorkResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, intake.HeldLife)
-	defer cancel()
-	return answer(s.box, func(o *opening) (*api.StoreWorkResponse, error) { return o.holder.StoreWork(ctx, request) })
+	return answer(s.box, func(o *opening) (*api.StoreWorkResponse, error) {
+		ctx, cancel := context.WithTimeout(ctx, intake.HeldLife+o.store.KeepTime())
+		defer cancel()
+		return o.holder.StoreWork(ctx, request)
+	})
 }
 
 func (s service) ReadWork(ctx context.Context, request *api.ReadWorkRequest) (*api.ReadWorkResponse, error) {

@@ -3,6 +3,7 @@ package box
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/box/store"
@@ -29,6 +30,9 @@ func (w workStore) Fit(kind api.Worked_Kind) error {
 func (w workStore) Keep(ctx context.Context, pieces []store.Piece, expiresMs int64) error {
 	return w.o.store.KeepPieces(ctx, pieces, expiresMs)
 }
+
+// KeepTime is [store.Store.KeepTime].
+func (w workStore) KeepTime() time.Duration { return w.o.store.KeepTime() }
 
 // Read is [store.Store.ReadPiece].
 func (w workStore) Read(row *api.Row) ([]byte, error) { return w.o.store.ReadPiece(row) }

@@ -99,7 +99,7 @@ func (c *Carrier) send(ctx context.Context, request *api.SubmitWorkRequest, try 
 func (c *Carrier) showService(ctx context.Context) error {
 	ctx, cancel := c.during(ctx, intake.HeldLife)
 	defer cancel()
-	gathered, err := c.gatherWords(ctx, nil)
+	gathered, err := c.gatherWords(ctx, nil, nil)
 	if err == nil {
 		_, err = c.send(ctx, &api.SubmitWorkRequest{Work: &api.Work{Shard: c.cfg.Shard, Words: gathered.quorum()}}, 0)
 	}

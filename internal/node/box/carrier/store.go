@@ -21,7 +21,9 @@ var errFalseWord = errors.New("it gave a word that the ledger would not take")
 
 // gatherWords asks this box and the next ones. A poll's work meets at one carrier, and so the same boxes check all of it.
 // Its own word is only one among them, so a carrier whose disk is full or hangs still carries.
-func (c *Carrier) gatherWords(ctx context.Context, batch []*parcel) (*words, error) {
+// The words that it already has, by box, are not asked for again.
+func (c *Carrier) gatherWords(ctx context.Context, batch []*parcel, had map[int]*api.WorkWord) (*words, error) {
+	began := time.Now()
 	ctx, cancel := hedge.WhileMovingUpTo(ctx, longestSilence, longestCarry)
 	defer cancel()
 	health, self, patience := c.cfg.Health, int(c.cfg.Keeper-1), &c.laneOf(isDealings(batch)).patience
@@ -33,7 +35,9 @@ func (c *Carrier) gatherWords(ctx context.Context, batch []*parcel) (*words, err
 		Patience: lookAgain, // the rest is for the lane to say
 		Vouched:  func(box int) time.Time { return patience.until(a, box, health.IsSuspect(box), time.Now()) },
 		Ask: func(ctx context.Context, box int) (*api.StoreWorkResponse, error) {
-			if patience.ask(a, box, time.Now()); box == self {
+			if patience.ask(a, box, time.Now()); had[box] != nil {
+				return &api.StoreWorkResponse{Word: had[box]}, nil
+			} else if box == self {
 				word, err := c.cfg.Holder.Keep(ctx, s.pieces)
 				return &api.StoreWorkResponse{Word: word}, err
 			}
@@ -61,6 +65,8 @@ func (c *Carrier) gatherWords(ctx context.Context, batch []*parcel) (*words, err
 				for _, p := range batch {
 					sleep.Wake(p.progress.stuck)
 				}
+			} else if time.Since(began) < intake.HeldLife {
+				hedge.Moved(ctx) // a slow disk may need twice that, and its box says so itself if it hangs
 			}
 			return gathered.hopeless(dead)
 		},
@@ -73,12 +79,13 @@ func (c *Carrier) gatherWords(ctx context.Context, batch []*parcel) (*words, err
 
 // freshWords renews words that have aged while a slow box was awaited, and might lapse on their way to the ledger.
 func (c *Carrier) freshWords(ctx context.Context, batch []*parcel) (gathered *words, err error) {
+	var young map[int]*api.WorkWord
 	for range 2 {
-		gathered, err = c.gatherWords(ctx, batch)
+		gathered, err = c.gatherWords(ctx, batch, young)
 		for i, p := range batch {
 			p.heldBy = gathered.holders(i, p.heldBy)
 		}
-		if err != nil || !gathered.olderThan(c.cfg.Ledger.Now().Add(-intake.HeldLife/2).UnixMilli()) {
+		if young = gathered.since(c.cfg.Ledger.Now().Add(-intake.HeldLife / 2).UnixMilli()); err != nil || len(young) == len(gathered.given) {
 			break
 		}
 	}

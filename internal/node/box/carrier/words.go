@@ -60,8 +60,15 @@ func (w *words) holders(piece int, had uint32) uint32 {
 	return (had | w.signers() | w.objected) &^ w.objectors[piece]
 }
 
-func (w *words) olderThan(ms int64) bool {
-	return slices.ContainsFunc(w.given, func(word *api.WorkWord) bool { return word.TimeMs < ms })
+// since returns, by box, the words that are dated no earlier than some time.
+func (w *words) since(ms int64) map[int]*api.WorkWord {
+	young := map[int]*api.WorkWord{}
+	for _, word := range w.given {
+		if word.TimeMs >= ms {
+			young[int(word.Keeper-1)] = word
+		}
+	}
+	return young
 }
 
 func (w *words) signers() (set uint32) {

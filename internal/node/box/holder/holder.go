@@ -25,6 +25,8 @@ type Store interface {
 	Fit(api.Worked_Kind) error
 	// Keep returns once the pieces and their expiry are synced, or with [store.ErrLacking] if it lacks one that has no data.
 	Keep(ctx context.Context, pieces []store.Piece, expiresMs int64) error
+	// KeepTime is what that may take, on a disk that is slow and does not hang.
+	KeepTime() time.Duration
 	// Read looks only on the disk. Get asks the shard's other boxes too.
 	Read(*api.Row) ([]byte, error)
 	Get(context.Context, *api.Row) ([]byte, error)

@@ -119,6 +119,8 @@ func (d *disk) edit(f func()) {
 	f()
 }
 
+func (d *disk) KeepTime() time.Duration { return 0 }
+
 func (d *disk) Fit(api.Worked_Kind) (err error) {
 	d.edit(func() { err = d.unfit })
 	return err

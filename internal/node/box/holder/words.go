@@ -39,12 +39,17 @@ func (h *Holder) keep(ctx context.Context, pieces []*Piece) (*api.WorkWord, erro
 		kept[i], named[i] = store.Piece{Row: intake.RowOfPiece(p.Named), Data: p.Attachment}, p.Work
 		h.seats.hold(p)
 	}
+	// A word is dated after the wait for a slow disk, or it could be too old when it is given. So the pieces are kept that much longer.
+	latestMs := now + h.cfg.Store.KeepTime().Milliseconds()
 	if len(pieces) == 0 {
 		sleep.Wake(h.doubtLog) // some poll lacks its work, and this box may not know of that
-	} else if err := h.sync(ctx, pieces[0].Named.Kind, kept, now+intake.HeldLife.Milliseconds()); err != nil {
+	} else if err := h.sync(ctx, pieces[0].Named.Kind, kept, latestMs+intake.HeldLife.Milliseconds()); err != nil {
 		return nil, err
 	}
-	word := &api.WorkWord{Keeper: h.cfg.Keeper, TimeMs: now, Behind: h.Behind()}
+	if now, err = h.cfg.Log.NowMs(ctx); err != nil {
+		return nil, err
+	}
+	word := &api.WorkWord{Keeper: h.cfg.Keeper, TimeMs: min(now, latestMs), Behind: h.Behind()}
 	word.Signature = signature.Sign(h.cfg.Identity, h.cfg.Scope.WorkHeld(intake.WorkStoreOf(h.cfg.Shard, named), word))
 	if h.cfg.Metrics.held.Add(float64(len(pieces))); word.Behind {
 		h.cfg.Metrics.behind.Inc()

@@ -2,10 +2,8 @@ package store
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -86,8 +84,8 @@ type segmentSizes struct{ Size, Live int64 }
 type appender struct {
 	s *Store
 	// requests has no buffer, so that a caller who leaves a hung disk leaves nothing behind.
-	requests  chan request
-	busySince atomic.Pointer[time.Time]
+	requests chan request
+	pace
 
 	file   vfs.File // nil between segments
 	number uint64
@@ -105,11 +103,6 @@ func (s *Store) newAppender() *appender {
 	a := &appender{s: s, requests: make(chan request)}
 	s.appenders.Go(a.run)
 	return a
-}
-
-func (a *appender) stalled() time.Duration {
-	now := time.Now()
-	return now.Sub(*cmp.Or(a.busySince.Load(), &now))
 }
 
 func (a *appender) append(ctx context.Context, records []record) error {
@@ -149,8 +142,7 @@ func (a *appender) run() {
 
 // serve writes a request, and all that wait behind it.
 func (a *appender) serve(first request) {
-	a.busySince.Store(new(time.Now()))
-	defer a.busySince.Store(nil)
+	defer a.timeWrite()()
 	var group []request
 	var records []record
 	var size int64

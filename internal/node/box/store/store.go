@@ -171,9 +171,6 @@ func (s *Store) Failed() <-chan struct{} { return s.life.Done() }
 // Err returns that failure, if there has been one.
 func (s *Store) Err() error { return context.Cause(s.life) }
 
-// Stalled returns for how long a write of gateways' ballots has been under way.
-func (s *Store) Stalled() time.Duration { return s.stored.stalled() }
-
 // Figures describe a store at some moment.
 type Figures struct {
 	Position
