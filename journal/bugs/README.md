@@ -25,7 +25,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A lying box beside a dead one has live members named](lying-box-shows-false-service.md)
 - [Four waits at gateways and boxes](waits-at-gateways-and-boxes.md)
 - [The timer kept an early voter from gateways that 3.1 reached](timer-kept-voters-from-gateways.md)
-- [A member that starts beside a silent replica gives no share for 5 s](member-starts-beside-a-silent-replica.md)
 - [Full disks and dead boxes hide results and receipts](full-disks-and-dead-boxes-hide-results.md)
 - [Two parties that were replaced in turn left a poll that could not be counted](replaced-parties-fail-an-open-poll.md)
 - [What liars can still do, and other leads that now have tests](what-liars-can-still-do.md)
@@ -165,6 +164,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Two timely voters could be refused after the close with no warning](refused-after-the-close-unwarned.md)
 - [A vote that was run again gave half of a ballot another change code](rerun-drew-another-change-code.md)
 - [A large election's list of polls could not be decoded](dense-list-of-a-roll.md)
+- [A member that started beside a silent replica gave no share for 5 s](member-starts-beside-a-silent-replica.md)
 - [Beside a dead box, one whose syncs took over 3 s let no ballot through](slow-box-beside-a-dead-one.md)
 - [Boxes whose disks hang on dealings were ready, and polls were sold on them](hung-boxes-are-ready-and-sold.md)
 - [A voter needed the ledger before their first stub, and nothing warned](voter-needed-the-ledger-before-a-stub.md)

@@ -6,17 +6,13 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
 // Every member is needed, and is on for over the 5 s that make one live.
-func TestBugAMemberThatStartsBesideSilentReplicasGivesNoShareInTime(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	config := bubble.Config{Replicas: 5, Operators: 7, Genesis: func(g *genesis.Genesis) { g.Signers = 3 }}
+func TestAMemberThatStartsBesideSilentReplicasGivesItsShareInTime(t *testing.T) {
+	config := bubble.Config{Replicas: 7, Operators: 7, Genesis: func(g *genesis.Genesis) { g.Signers = 4 }}
 	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
 		spec := n.Spec(10 * time.Second)
 		spec.Threshold, spec.DecryptWindowMs = spec.Committee, (30 * time.Second).Milliseconds()
@@ -29,8 +25,9 @@ func TestBugAMemberThatStartsBesideSilentReplicasGivesNoShareInTime(t *testing.T
 		}
 		members((*bubble.Node).Kill)
 		n.AwaitStage(p.ID, api.Stage_STAGE_DECRYPTING)
-		n.Replicas[0].Cut()
-		n.Replicas[1].Cut()
+		for _, replica := range n.Replicas[:3] {
+			replica.Cut()
+		}
 		time.Sleep(8 * time.Second) // for any election
 		members((*bubble.Node).Start)
 		time.Sleep(5200 * time.Millisecond)

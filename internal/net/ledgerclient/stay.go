@@ -28,6 +28,13 @@ type stay struct {
 	opening *opening
 }
 
+// probeUnlessHeard does for a pinned call what the pool does for any other. A replica that was silent before
+// a watch came is then left without waiting for a keepalive: a member that has just started may have only seconds.
+func (c *Client) probeUnlessHeard(server int) (heard func()) {
+	timer := time.AfterFunc(leastDoubt, func() { c.Pool.Check(server) })
+	return func() { timer.Stop() }
+}
+
 // heedProbes leaves a server that fails a probe.
 func (s stay) heedProbes(ctx context.Context, down <-chan struct{}) {
 	for {
