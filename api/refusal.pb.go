@@ -46,7 +46,7 @@ const (
 	// The job has left that stage. For a ballot: the poll has closed.
 	Reason_REASON_TOO_LATE Reason = 15
 	// This member has given another dealing or share, or this operator is
-	// registered or has used this epoch.
+	// registered or has used this epoch, or the write's nonce has been used.
 	Reason_REASON_DUPLICATE       Reason = 16
 	Reason_REASON_WRONG_RESULT    Reason = 17
 	Reason_REASON_BAD_CERTIFICATE Reason = 18
@@ -175,7 +175,9 @@ type Refusal struct {
 	// replaced. It is only a reason to ask GetFates for the proof.
 	Cause Reason `protobuf:"varint,5,opt,name=cause,proto3,enum=quorumglass.v1.Reason" json:"cause,omitempty"`
 	// With a ballot's Revoked or OverWeight: the log's Refused leaf, if the gateway has just read it.
-	Proof         *LogProof `protobuf:"bytes,6,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof *LogProof `protobuf:"bytes,6,opt,name=proof,proto3" json:"proof,omitempty"`
+	// With a write's Duplicate: the leaf of the write that was made under the same name. It is not signed.
+	FirstLeaf     *uint64 `protobuf:"varint,400,opt,name=first_leaf,json=firstLeaf,proto3,oneof" json:"first_leaf,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +254,13 @@ func (x *Refusal) GetProof() *LogProof {
 	return nil
 }
 
+func (x *Refusal) GetFirstLeaf() uint64 {
+	if x != nil && x.FirstLeaf != nil {
+		return *x.FirstLeaf
+	}
+	return 0
+}
+
 // Signature is a replica's word that no copy of the refused write was made, and
 // that none ever will be. docs/formats.md says what is signed.
 type Refusal_Signature struct {
@@ -311,7 +320,7 @@ var File_quorumglass_v1_refusal_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_refusal_proto_rawDesc = "" +
 	"\n" +
-	"\x1cquorumglass/v1/refusal.proto\x12\x0equorumglass.v1\x1a\x1cquorumglass/v1/records.proto\"\xd3\x02\n" +
+	"\x1cquorumglass/v1/refusal.proto\x12\x0equorumglass.v1\x1a\x1cquorumglass/v1/records.proto\"\x87\x03\n" +
 	"\aRefusal\x12.\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x16.quorumglass.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x18\n" +
@@ -320,10 +329,13 @@ const file_quorumglass_v1_refusal_proto_rawDesc = "" +
 	"signatures\x18\x04 \x03(\v2!.quorumglass.v1.Refusal.SignatureR\n" +
 	"signatures\x12,\n" +
 	"\x05cause\x18\x05 \x01(\x0e2\x16.quorumglass.v1.ReasonR\x05cause\x12.\n" +
-	"\x05proof\x18\x06 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\x1aC\n" +
+	"\x05proof\x18\x06 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\x12#\n" +
+	"\n" +
+	"first_leaf\x18\x90\x03 \x01(\x04H\x00R\tfirstLeaf\x88\x01\x01\x1aC\n" +
 	"\tSignature\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature*\x8e\x05\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignatureB\r\n" +
+	"\v_first_leaf*\x8e\x05\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12REASON_UNAVAILABLE\x10\x01\x12\x15\n" +
@@ -393,6 +405,7 @@ func file_quorumglass_v1_refusal_proto_init() {
 		return
 	}
 	file_quorumglass_v1_records_proto_init()
+	file_quorumglass_v1_refusal_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -101,6 +101,8 @@ type Write struct {
 	Network []byte                 `protobuf:"bytes,1,opt,name=network,proto3" json:"network,omitempty"`
 	// 16 random bytes, which tell two like writes apart. From edition 2, a request is a
 	// Duplicate if its signer has made one with the same nonce in the last twenty minutes.
+	// From edition 6 a nonce makes one roll for good. So does one that begins with "once", by its
+	// first 12 bytes, make one transfer, request, roll or move.
 	Nonce []byte `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// At most ten minutes ahead of ledger time.
 	ExpiresMs int64 `protobuf:"varint,3,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`

@@ -139,7 +139,7 @@ func transfer(ctx context.Context, s *command.Session, flags paying.Flags, to ed
 	_, err = payment.Pay(ctx, s, c, func() ([]byte, error) {
 		ctx, cancel := s.Limit(ctx)
 		defer cancel()
-		return c.SignTransfer(ctx, key, to, amount)
+		return c.SignTransferWith(ctx, key, to, amount, payment.Nonce())
 	})
 	if err != nil {
 		return err

@@ -9,7 +9,6 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client/election"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -73,10 +72,7 @@ func TestARestoredDraftIsNotPaidForAgainAfterARetention(t *testing.T) {
 	}
 }
 
-func TestBugARestoredDraftOfARollThatHasNoPollIsMadeAgain(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestARestoredDraftFindsItsRollThoughThatHasNoPoll(t *testing.T) {
 	t.Parallel()
 	o, _ := newLoneOffice(t)
 	var err error

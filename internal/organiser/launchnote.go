@@ -2,8 +2,10 @@ package organiser
 
 import (
 	"context"
+	"errors"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/payment"
 	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
@@ -54,12 +56,7 @@ func (n *launchNote) Save(request []byte) error {
 
 // Refused never signs anew, since the organiser agreed to a price and a closing time that may no longer hold.
 func (n *launchNote) Refused(ctx context.Context, refusal error) (signAnew bool, err error) {
-	c, key, err := n.desk.account()
-	if err != nil {
-		return false, err
-	}
-	// This request made none, but a desk that was restored from a backup may have sent another.
-	number, err := n.desk.findLaunch(ctx, c, n.poll, key, n.desk.registrar(n.poll))
+	number, err := n.madeByAnother(ctx, refusal)
 	if err != nil {
 		return false, err
 	}
@@ -68,7 +65,9 @@ func (n *launchNote) Refused(ctx context.Context, refusal error) (signAnew bool,
 	}
 	err = n.desk.db.Change(n.poll.ID, func(tx *store.Tables, p *Poll) error {
 		if p.Number, p.Request, p.Trouble = number, nil, ""; number != 0 {
-			p.Notice = launchedBefore
+			if p.Notice = launchedBefore; p.IsRoll {
+				p.Notice = rollMadeBefore
+			}
 			return nil
 		}
 		p.Notice = "The poll was not launched. " + Explain(refusal)
@@ -79,4 +78,16 @@ func (n *launchNote) Refused(ctx context.Context, refusal error) (signAnew bool,
 	})
 	n.wasLaunched = number != 0 && err == nil
 	return false, err
+}
+
+// madeByAnother returns the poll or roll that the draft has made, or 0. This request made none, but one from before a restore may have.
+func (n *launchNote) madeByAnother(ctx context.Context, refusal error) (uint64, error) {
+	if paid, ok := errors.AsType[*client.PaidBeforeError](refusal); ok {
+		return paid.Job, nil
+	}
+	c, key, err := n.desk.account()
+	if err != nil {
+		return 0, err
+	}
+	return n.desk.findLaunch(ctx, c, n.poll, key, n.desk.registrar(n.poll))
 }

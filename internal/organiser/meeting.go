@@ -190,7 +190,7 @@ func (d *Desk) findLaunch(ctx context.Context, c *client.Client, p *Poll, accoun
 	switch {
 	case p.Standing == nil:
 		return findPoll(ctx, c, account, registrar)
-	case p.IsRoll: // the ledger lists no rolls, so one is found only by a poll on it
+	case p.IsRoll: // the ledger lists no rolls, so one with no poll is found only by asking for it again
 		job, err := organising.New(c).FindRequest(ctx, keyfile.Public(account), keyfile.Public(registrar))
 		return job.Spec().GetRoll(), err
 	}

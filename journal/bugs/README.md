@@ -772,6 +772,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A blank or misspelt region cost members their seat's vote](misspelt-region-lost-its-seat.md)
 - [A lost register could not be made again from its own file](own-file-restored-nothing.md)
 - [A restored folder paid for an election again](restored-folder-paid-for-an-election-again.md)
+- [Only a file knew what had been paid for](only-a-file-knew-a-payment.md)
 - [Deleting a roll could crash the console](deleting-a-roll-crashed-the-console.md)
 - [A sender that hung up could crash a box](hang-up-crashed-a-box.md)
 

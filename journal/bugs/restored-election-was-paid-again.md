@@ -12,4 +12,4 @@
 
 **What is left.** The ledger lists no rolls. One on which no poll was ever launched is not found, so its own small charge is paid again, and its links are not those of the new roll. A draft that version 4.0 launched had a random key, and is not found either.
 
-**Test.** `TestARestoredDraftFindsItsRollThoughItsAccountIsEmpty`. `TestBugARestoredDraftOfARollThatHasNoPollIsMadeAgain` shows what is left.
+**Test.** `TestARestoredDraftFindsItsRollThoughItsAccountIsEmpty`. What was left [is mended too](only-a-file-knew-a-payment.md).

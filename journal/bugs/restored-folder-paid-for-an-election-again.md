@@ -10,6 +10,6 @@
 
 **Cost.** Such a launch lists the account's polls, which takes two gateways if it was given several.
 
-**Left.** A launch of version 4.0 has a random nonce, and is known only from its file. So is a single poll, a transfer, and a roll, including one that the election's own launch makes. That roll has links of its own.
+**Left.** A launch of version 4.0 has a random nonce, and is known only from its file. Polls, transfers and rolls [were mended later](only-a-file-knew-a-payment.md).
 
 **Test.** `TestAReferencePaysForOneElectionThoughItsRecordIsLost`.

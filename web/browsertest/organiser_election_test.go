@@ -29,15 +29,16 @@ func TestTheModuleRunsAnElection(t *testing.T) {
 		assert.deepEqual((await roll.quoteElection(written)).contests.map(({ voters }) => voters), [8, 4, 4]);
 
 		// It crashes after each save, before that request is sent, and then again once it has been made.
-		let saved, polls;
+		let saved, oldest, polls;
 		for (let tries = 0; !polls; tries++) {
 			const save = (text) => {
-				saved = text;
+				[saved, oldest] = [text, oldest ?? text];
 				throw new Error("crash");
 			};
 			({ polls } = await roll.createElection(written, { saved, save }).catch((error) => (assert.match(error.message, /crash/), {})));
 			if (tries === 0) await assert.rejects(roll.createElection({ ...written, title: "Other" }, { saved, save }), /not the election/);
 		}
+		assert.deepEqual(await roll.createElection(written, { saved: oldest, save() {} }), { polls }, "from an older copy of what was saved");
 		assert.equal((await organiser.polls().next()).value.id, roll.id + 3);
 
 		const passOf = (place) => roll.issue(place, voters[place]).pass;

@@ -154,7 +154,7 @@ class Organiser {
   }
 
   /** Only a poll of a standing roll is given a registrar's secret. Any other gets one of its own. */
-  async #sign(plan, options, ofRoll) {
+  async #sign(plan, options, ofRoll, nonce = newNonce(this.#secret)) {
     const { evidence, gateways, keys, link } = this.#network;
     await checkClock(this.#network, options);
     const { settings } = await read(gateways, link, (call) => this.#settingsFrom(call), { ...options, keys });
@@ -162,7 +162,6 @@ class Organiser {
       const { committee, maxCharge, drawWindowMs = plan.drawWindowMs } = await this.quote(plan, options);
       plan = { ...plan, drawWindowMs, committee: plan.committee || committee, maxCharge: plan.maxCharge || Math.min(chargeHeadroom * maxCharge, Number.MAX_SAFE_INTEGER) };
     }
-    const nonce = newNonce(this.#secret);
     const registrar = toHex(getPublicKey(ofRoll ?? deriveRegistrar(this.#secret, nonce)));
     const spec = this.#specOf(plan, settings);
     const expiresMs = Date.now() + writeLifetimeMs;
@@ -273,7 +272,7 @@ class Organiser {
     const book = this.#bookOf(id, registrar);
     await Promise.all([book.readAfresh(options), this.#confirmSettings()]);
     const openPolls = (options) => openPollsOf(this.#writer, this.#key, id, options);
-    const requesting = { quote: this.quote.bind(this), sign: (plan, options) => this.#sign(plan, options, registrar), submit: this.submitPoll.bind(this) };
+    const requesting = { quote: this.quote.bind(this), sign: (plan, options, nonce) => this.#sign(plan, options, registrar, nonce), submit: this.submitPoll.bind(this) };
     requesting.balance = (options) => this.#writer.read(async (call) => Number((await call("GetAccount", { account: this.#key })).balance ?? 0), options);
     return new StandingRoll({ book, registrar, writer: this.#writer, networkId: evidence.id, sites: () => urlsOf(this.#latest.settings), openPolls, ...requesting });
   }

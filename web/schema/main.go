@@ -25,7 +25,7 @@ var wanted = []struct {
 	fields  string
 }{
 	{new(api.CastResponse), "receipt refusal room pauseMs outOfTouch"},
-	{new(api.Refusal), "reason message signatures cause proof"},
+	{new(api.Refusal), "reason message signatures cause proof firstLeaf"},
 	{new(api.Refusal_Signature), whole},
 	{new(api.Receipt), whole},
 	{new(api.LogProof), whole},

@@ -1,6 +1,7 @@
 package paying
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/election"
+	"github.com/quorumglass/quorumglass/internal/net/client/payment"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/internal/sys/lockfile"
 )
@@ -48,6 +50,16 @@ func openJournal(path string) (*election.Journal, error) {
 
 // Unlock lets the next run of the same command begin.
 func (l *Launch) Unlock() { l.file.Unlock() }
+
+// PayForRoll is [Payment.Pay] for a roll that is made for the election.
+func (l *Launch) PayForRoll(ctx context.Context, s *command.Session, c *client.Client, sign func(client.Nonce) ([]byte, error)) (roll uint64, isNew bool, _ error) {
+	var signed []byte
+	roll, err := payment.Once(ctx, l.Roll(), Settle(s, c), func() (_ []byte, err error) {
+		signed, err = sign(l.file.Nonce())
+		return signed, err
+	})
+	return roll, bytes.Equal(l.Roll().Saved(), signed), l.file.explainPaidBefore(c, err)
+}
 
 // Conclude is [Payment.Conclude].
 func (l *Launch) Conclude(ctx context.Context) error { return l.file.Conclude(ctx) }

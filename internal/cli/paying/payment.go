@@ -41,6 +41,10 @@ type Payment struct {
 	Resumed bool
 	// Kept says that it has a reference, and so stays saved for good.
 	Kept bool
+
+	reference string
+	// named is the nonce that its reference gives.
+	named client.Nonce
 }
 
 const paymentSuffix = ".payment"
@@ -59,6 +63,11 @@ func (f *Flags) Add(flags *pflag.FlagSet) {
 	// Pays once whenever the command is killed, even in its last instant. Off, because only the caller can tell a second run
 	// from a second payment. Give one in any script that tries again by itself (journal/bugs/paid-twice-after-the-report.md).
 	flags.StringVar(&f.reference, "reference", "", "a `name` for this payment, such as an invoice's number; the command never pays again under that name")
+}
+
+// whole tells a reference from the same word for another kind of payment, or another payee.
+func (f *Flags) whole(kind any) []byte {
+	return fmt.Appendf(nil, "%v %v %q", kind, f.About, f.reference)
 }
 
 // Begin waits for any other run of the same command, and finds what an earlier one left.
@@ -92,6 +101,7 @@ func begin(ctx context.Context, s *command.Session, c *client.Client, key ed2551
 	}
 	name, release := fmt.Sprintf("%s%.12x%s", prefix, sha256.Sum256(text), suffix), func() {}
 	if p.Kept {
+		p.reference, p.named = flags.reference, nonceOf(c, key, flags.whole(asked[0]), text)
 		if release, err = p.claimReference(ctx, s, c, prefix, name, asked[0], flags); err != nil {
 			return nil, err
 		}
@@ -279,6 +289,7 @@ func (p *Payment) Pay(ctx context.Context, s *command.Session, c *client.Client,
 	if p.Write != nil && command.Is[*client.UnsettledError](err) {
 		return 0, p.explainUnsettled(err)
 	}
+	err = p.explainPaidBefore(c, err)
 	if err == nil && p.Resumed && !s.JSON {
 		s.Note("An earlier run of this command had begun this, and it is paid only once.")
 	}
@@ -314,6 +325,11 @@ func (n note) Save(write []byte) error {
 	}
 	n.Write = write
 	return nil
+}
+
+func (n note) Found(first []byte) error {
+	n.Resumed = true
+	return n.Save(first)
 }
 
 func (n note) Refused(context.Context, error) (signAnew bool, err error) {

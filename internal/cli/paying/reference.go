@@ -25,7 +25,7 @@ const claimSuffix = ".claim"
 // once a file that it reads has changed. So a claim, which is named for the reference alone, holds the name of its payment.
 func (p *Payment) claimReference(ctx context.Context, s *command.Session, c *client.Client, prefix, name string, kind any, flags Flags) (unlock func(), err error) {
 	claim := &Payment{dirs: p.dirs}
-	digest := sha256.Sum256(fmt.Appendf(nil, "%v %v %q", kind, flags.About, flags.reference))
+	digest := sha256.Sum256(flags.whole(kind))
 	if err := claim.lock(ctx, fmt.Sprintf("%s%.12x%s", prefix, digest, claimSuffix)); err != nil {
 		return nil, explainUnsaved(err)
 	}
@@ -48,8 +48,7 @@ func (p *Payment) claimReference(ctx context.Context, s *command.Session, c *cli
 func (p *Payment) checkNeverMade(ctx context.Context, s *command.Session, c *client.Client, name, reference string) error {
 	refuse := func(_ context.Context, saved *Payment, id uint64) error {
 		write, _, _ := c.ReadWrite(saved.Write) // it has just been settled
-		return command.WithHint(command.Usagef("the reference %q has paid for %s, and this command or its files ask for something else, so it has paid nothing", reference, describePaid(write, id)),
-			"to finish that, run the command with its flags and files as they were; to pay for this too, give another --reference")
+		return errPaidForOther(reference, write, id)
 	}
 	for _, dir := range p.dirs {
 		path := filepath.Join(dir, name)
@@ -64,6 +63,11 @@ func (p *Payment) checkNeverMade(ctx context.Context, s *command.Session, c *cli
 		}
 	}
 	return nil
+}
+
+func errPaidForOther(reference string, write *api.Write, id uint64) error {
+	return command.WithHint(command.Usagef("the reference %q has paid for %s, and this command or its files ask for something else, so it has paid nothing", reference, describePaid(write, id)),
+		"to finish that, run the command with its flags and files as they were; to pay for this too, give another --reference")
 }
 
 // unclaimed lists the payments whose references are not known, since version 3.0 wrote no claims.

@@ -132,7 +132,7 @@ func (cr *creation) run(ctx context.Context, s *command.Session, flags *pflag.Fl
 		if err := payment.CheckNoUnclaimedPoll(ctx, s, c, spec); err != nil {
 			return nil, err
 		}
-		return cr.sign(ctx, s, c, key, spec, list)
+		return cr.sign(ctx, s, c, key, spec, list, payment.Nonce())
 	})
 	if err != nil {
 		return err
@@ -159,7 +159,7 @@ func (cr *creation) beginPayment(ctx context.Context, s *command.Session, c *cli
 }
 
 // sign makes the request, after the checks that are worth making only before it is paid for.
-func (cr *creation) sign(ctx context.Context, s *command.Session, c *client.Client, key ed25519.PrivateKey, spec *api.JobSpec, list rollView) ([]byte, error) {
+func (cr *creation) sign(ctx context.Context, s *command.Session, c *client.Client, key ed25519.PrivateKey, spec *api.JobSpec, list rollView, nonce client.Nonce) ([]byte, error) {
 	if err := cr.issuer.checkFile(); err != nil {
 		return nil, err
 	}
@@ -169,7 +169,6 @@ func (cr *creation) sign(ctx context.Context, s *command.Session, c *client.Clie
 	}
 	ctx, cancel := s.Limit(ctx)
 	defer cancel()
-	nonce := records.NewNonce()
 	if cr.electorate != nil {
 		if spec.RollRevision, err = cr.standing.MarkLeavers(ctx, cr.standing.ID, spec.RollRevision); err != nil {
 			return nil, command.WithHint(cr.standing.explain(err), "no poll was paid for; run this command again")

@@ -16,7 +16,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/election"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
-	"github.com/quorumglass/quorumglass/internal/net/client/payment"
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/protocol/price"
@@ -43,7 +42,9 @@ type electionCreation struct {
 	file         electionFile
 	plan         *plan.Election
 	registerPath string
-	noWait       bool
+	// isRollNew says that this very run has made the roll, which so has no contests.
+	isRollNew bool
+	noWait    bool
 
 	launch   election.Launch
 	register standingRegister
@@ -279,15 +280,16 @@ func (ec *electionCreation) provideRoll(ctx context.Context, s *command.Session,
 	return ec.issuer.writePasses(ctx, s, v.File, ec.register.Register, ec.register.Members)
 }
 
-func (ec *electionCreation) payForRoll(ctx context.Context, s *command.Session, saved *paying.Launch) (uint64, error) {
+func (ec *electionCreation) payForRoll(ctx context.Context, s *command.Session, saved *paying.Launch) (roll uint64, err error) {
 	shared := ec.file.Poll
 	ec.written = plan.Poll{Title: shared.Title, Organiser: shared.Organiser, Contact: shared.Contact, Language: shared.Language, Translations: shared.Translations, VotesMayShow: shared.VotesMayShow}
-	return payment.Once(ctx, saved.Roll(), paying.Settle(s, ec.client), func() ([]byte, error) {
+	roll, ec.isRollNew, err = saved.PayForRoll(ctx, s, ec.client, func(nonce client.Nonce) ([]byte, error) {
 		if err := ec.check(ctx, s, saved); err != nil {
 			return nil, err
 		}
-		return ec.sign(ctx, s, ec.launch.Payer)
+		return ec.sign(ctx, s, ec.launch.Payer, nonce)
 	})
+	return roll, err
 }
 
 // launchContests prints what exists even if it fails.

@@ -12,11 +12,11 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
-// seekByReference finds on the network what a reference has paid for on a standing roll. The saved launch may have been
+// seekByReference finds on the network what a reference has paid for on its roll. The saved launch may have been
 // lost, as when its folder is restored from a backup, and a second launch would give each link two polls for one seat.
 func (ec *electionCreation) seekByReference(ctx context.Context, s *command.Session, d *election.Draft) (err error) {
 	reference, launch := ec.paying.Reference(), &ec.launch
-	if reference == "" || ec.file.RollID == 0 {
+	if reference == "" {
 		return nil
 	}
 	var nonce records.Nonce
@@ -26,8 +26,11 @@ func (ec *electionCreation) seekByReference(ctx context.Context, s *command.Sess
 	if !launch.Journal.HasContests() { // or else it has its nonce, which is a random one if version 4.0 began it
 		launch.Journal.UseNonce(nonce)
 	}
+	if ec.isRollNew {
+		return nil
+	}
 	ctx, cancel := s.Limit(ctx)
 	defer cancel()
-	launch.Found, err = election.Seek(ctx, ec.client, keyfile.Public(launch.Payer), ec.file.RollID, nonce, d, nil)
+	launch.Found, err = election.Seek(ctx, ec.client, keyfile.Public(launch.Payer), d.Requests[0].Spec.Roll, nonce, d, nil)
 	return err
 }

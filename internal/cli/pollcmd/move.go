@@ -59,7 +59,9 @@ func (e *extension) run(ctx context.Context, s *command.Session, c *client.Clien
 	defer payment.Unlock()
 	job, err := c.Job(ctx, id)
 	if err == nil && job.ClosesMs() != closes.UnixMilli() {
-		job, err = payForMove(ctx, s, c, payment, job, func() ([]byte, error) { return organising.New(c).SignExtension(ctx, key, job, closes) })
+		job, err = payForMove(ctx, s, c, payment, job, func() ([]byte, error) {
+			return organising.New(c).SignExtension(ctx, key, job, closes, payment.Nonce())
+		})
 	}
 	if cut, ok := errors.AsType[organising.ProxiesEndError](err); ok {
 		return command.WithHint(err, `"quorumglass roll proxy %d --until TIME" moves their end`, cut.Roll)

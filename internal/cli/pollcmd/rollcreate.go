@@ -22,7 +22,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
-	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 type rollCreation struct {
@@ -96,7 +95,7 @@ func (rc *rollCreation) run(ctx context.Context, s *command.Session, args []stri
 		if err := payment.CheckNoUnclaimedRoll(ctx, s, rc.client, isOther); err != nil {
 			return nil, err
 		}
-		return rc.sign(ctx, s, key)
+		return rc.sign(ctx, s, key, payment.Nonce())
 	})
 	if err != nil {
 		return err
@@ -152,11 +151,10 @@ func (rc *rollCreation) isUnlike(ctx context.Context, s *command.Session, id uin
 	return err == nil && 2*shared < min(len(keys), rc.members.Size)
 }
 
-func (rc *rollCreation) sign(ctx context.Context, s *command.Session, payer ed25519.PrivateKey) ([]byte, error) {
+func (rc *rollCreation) sign(ctx context.Context, s *command.Session, payer ed25519.PrivateKey, nonce client.Nonce) ([]byte, error) {
 	if err := rc.issuer.checkFile(); err != nil {
 		return nil, err
 	}
-	nonce := records.NewNonce()
 	write, crowds, err := organiser.RollToMake(rc.issuer.newRegistrar(nonce), rc.members)
 	if err != nil {
 		return nil, err

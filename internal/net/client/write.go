@@ -169,17 +169,24 @@ func (c *Client) settleAt(ctx context.Context, g *Gateway, w openWrite) (settlem
 	}
 	refusal, _ := errors.AsType[*api.Refusal](err)
 	if isFinal() || (len(refusal.GetSignatures()) > 0 && c.learnEras(ctx, g.URL) == nil && isFinal()) { // signatures do not name their era
+		if refusal.FirstLeaf != nil {
+			return c.withFirst(ctx, g, w, refusal)
+		}
 		return settlement{refusal: err}, nil
 	}
 	if err != nil {
 		return settlement{}, err
 	}
 	proved, err := c.prove(ctx, g, w, response.GetOutcome())
+	return settlement{job: jobOf(w, response.GetOutcome()), unproved: !proved, raised: proved && w.GetEnlarge() != nil}, unproved(err)
+}
+
+// unproved is for the error of fetching a proof. It was a read that was refused, perhaps by one replica, and not the write.
+func unproved(err error) error {
 	if reason := api.ReasonOf(err); err != nil && !reason.Retryable() && reason != api.Reason_REASON_UNSPECIFIED {
-		// It was a read that was refused, perhaps by one replica, and not the write.
-		err = api.Refuse(api.Reason_REASON_UNAVAILABLE, "it says that this was done, but gives no proof: %v", err)
+		return api.Refuse(api.Reason_REASON_UNAVAILABLE, "it says that this was done, but gives no proof: %v", err)
 	}
-	return settlement{job: jobOf(w, response.GetOutcome()), unproved: !proved, raised: proved && w.GetEnlarge() != nil}, err
+	return err
 }
 
 // jobOf takes a gateway's word only for a request or a new roll, whose proof shows the number.

@@ -45,3 +45,23 @@ func Unabridge(network [32]byte, signer []byte, w *api.Write, signed *api.Signed
 	encoded, err := encodeWrite(nil, whole)
 	return &api.SignedWrite{Signer: signer, Write: encoded, Signature: signed.GetSignature()}, err
 }
+
+// WriteBehind returns the one write that logged a leaf. It is not for a dealing, a share or a result.
+func WriteBehind(network [32]byte, event *api.Event) (*api.SignedWrite, error) {
+	if len(event.GetSigned()) != 1 {
+		return nil, malformed("a write's leaf lacks its signature")
+	}
+	signed := event.Signed[0]
+	switch kind := event.Kind.(type) {
+	case *api.Event_Requested:
+		return Unabridge(network, kind.Requested.GetRequester(), &api.Write{Action: &api.Write_Request{Request: kind.Requested.GetSpec()}}, signed)
+	case *api.Event_Enlarged:
+		enlarge := &api.Enlarge{Job: event.Job, RollSize: kind.Enlarged.GetRollSize()}
+		return Unabridge(network, signed.GetSigner(), &api.Write{Action: &api.Write_Enlarge{Enlarge: enlarge}}, signed)
+	}
+	action, err := ActionOf(signed)
+	if err != nil {
+		return nil, err
+	}
+	return Unabridge(network, signed.Signer, action, signed)
+}

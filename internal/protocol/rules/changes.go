@@ -28,6 +28,8 @@ type Changes struct {
 	Unreleased []*rulespb.Unreleased
 	// SealedContests are by job. One with no voters is to be deleted.
 	SealedContests []*rulespb.SealedContest
+	// Payments are by name, and are kept for good.
+	Payments []Payment
 	// Registries are those that new requests name. One may be stored already.
 	Registries []Registry
 	// Keep has the hash of an epoch key, dealing, anchor or share proof for each new
@@ -106,6 +108,7 @@ type changeSet struct {
 	registries          []Registry
 	unreleased          []*rulespb.Unreleased
 	sealedContests      map[uint64]*sealedContest
+	payments            map[string]Payment
 	keep, release       []hash
 }
 
@@ -151,7 +154,7 @@ func (s *State) TakeChanges() Changes {
 		Release:    set.release,
 		Runs:       s.runs.takeChanges(),
 	}
-	changes.SealedContests = set.takeSealedContests()
+	changes.SealedContests, changes.Payments = set.takeSealedContests(), set.takePayments()
 	for _, id := range slices.Sorted(maps.Keys(set.rolls)) {
 		changes.Rolls = append(changes.Rolls, set.rolls[id].record)
 	}

@@ -80,6 +80,9 @@ func (d *disk) store(c rules.Changes) {
 			delete(d.rows, row{"contest", fmt.Sprint(contest.Job)})
 		}
 	}
+	for _, payment := range c.Payments {
+		d.rows[row{"payment", string(payment.Name)}] = fmt.Sprint(payment.Leaf)
+	}
 	for _, roll := range c.Rolls {
 		d.rows[row{"roll", fmt.Sprint(roll.Id)}] = marshal(roll)
 	}
@@ -100,6 +103,14 @@ func (d *disk) store(c rules.Changes) {
 			delete(d.blobs, hash)
 		}
 	}
+}
+
+func (d *disk) payment(name []byte) *rules.Payment {
+	leaf, err := strconv.ParseUint(d.rows[row{"payment", string(name)}], 10, 64)
+	if err != nil {
+		return nil
+	}
+	return &rules.Payment{Name: name, Leaf: leaf}
 }
 
 // index keeps what a ledger takes from an entry's leaves. Joined encodings decode as one message.

@@ -35,6 +35,7 @@
 // These leave memory too, once TakeChanges has listed them. Only a Register or a
 // Leave depends on such a record, so the ledger reads it from disk and hands it
 // in with the command: see [FormerOf]. All that has been taken must be stored by then.
+// The same goes for payments that have a name: see [PaymentOf].
 //
 // # Sharing
 //

@@ -51,39 +51,26 @@ func Made(network [32]byte, event *api.Event, leaf uint64) (name [32]byte, outco
 	case *api.Event_Amended:
 		return amendmentName(network, kind.Amended), &api.Outcome{Leaf: leaf}, nil
 	case *api.Event_Requested:
-		name, err = writeBehind(network, event, kind.Requested.Requester, &api.Write{Action: &api.Write_Request{Request: kind.Requested.Spec}})
+		name, err = writeBehind(network, event)
 		return name, &api.Outcome{Job: event.Job}, err
 	case *api.Event_Enlarged:
-		enlarge := &api.Enlarge{Job: event.Job, RollSize: kind.Enlarged.RollSize}
-		name, err = writeBehind(network, event, nil, &api.Write{Action: &api.Write_Enlarge{Enlarge: enlarge}})
+		name, err = writeBehind(network, event)
 		return name, &api.Outcome{Job: event.Job, Leaf: leaf}, err
 	case *api.Event_Revoked, *api.Event_Final:
 		if event.GetRevoked() != nil || event.GetFinal().GetFailure() == api.Failure_FAILURE_CANCELLED {
-			name, err = writeBehind(network, event, nil, nil)
+			name, err = writeBehind(network, event)
 			return name, &api.Outcome{Job: event.Job}, err
 		}
 	case *api.Event_RollMade, *api.Event_RollChanged, *api.Event_Moved, *api.Event_ElectorateSet:
-		name, err = writeBehind(network, event, nil, nil)
+		name, err = writeBehind(network, event)
 		return name, &api.Outcome{Job: max(event.Job, event.GetRollMade().GetRoll().GetId(), event.GetRollChanged().GetRoll()), Leaf: leaf}, err
 	}
 	return name, nil, nil
 }
 
-// writeBehind returns the id of the one write that logged a leaf. The signer and the action are nil if the signature has them.
-func writeBehind(network [32]byte, event *api.Event, signer []byte, action *api.Write) ([32]byte, error) {
-	if len(event.Signed) != 1 {
-		return hash{}, errors.New("a write's leaf lacks its signature")
-	}
-	if signer == nil {
-		signer = event.Signed[0].Signer
-	}
-	if action == nil {
-		var err error
-		if action, err = records.ActionOf(event.Signed[0]); err != nil {
-			return hash{}, err
-		}
-	}
-	signed, err := records.Unabridge(network, signer, action, event.Signed[0])
+// writeBehind returns the id of the one write that logged a leaf.
+func writeBehind(network [32]byte, event *api.Event) ([32]byte, error) {
+	signed, err := records.WriteBehind(network, event)
 	return records.WriteID(signed), err
 }
 

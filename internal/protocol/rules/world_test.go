@@ -302,10 +302,10 @@ func (w *world) applyAlone(command *rulespb.Command, outage time.Duration) rules
 	w.t.Helper()
 	w.revision++
 	entry := rules.Entry{Revision: w.revision, Time: w.now, Outage: outage, Command: command, LogRoot: hashOf("log", len(w.log))}
-	entry.Former = w.disk.operator(rules.FormerOf(command))
+	entry.Former, entry.Paid = w.disk.operator(rules.FormerOf(command)), w.disk.payment(rules.PaymentOf(command))
 	w.watch.lend(command)
 	deadlineDue := len(w.state.OpenJobs()) > 0 && !w.state.NextDeadline().After(w.now)
-	checked, checkErr := w.state.Check(command, rules.Stored{Former: entry.Former}, w.now)
+	checked, checkErr := w.state.Check(command, rules.Stored{Former: entry.Former, Paid: entry.Paid}, w.now)
 
 	result := w.disk.index(w.state.Apply(entry))
 	changes := w.state.TakeChanges()
@@ -333,7 +333,7 @@ func (w *world) applyAlone(command *rulespb.Command, outage time.Duration) rules
 		w.t.Fatalf("a restored replica has %+v, not %+v", reloaded.Stats(), w.state.Stats())
 	}
 
-	entry.Former = w.lazyDisk.operator(rules.FormerOf(command))
+	entry.Former, entry.Paid = w.lazyDisk.operator(rules.FormerOf(command)), w.lazyDisk.payment(rules.PaymentOf(command))
 	w.same("a lazy replica", w.lazyDisk.index(w.lazy.Apply(entry)), result)
 	if w.revision%7 == 0 {
 		w.lazyDisk.store(w.lazy.TakeChanges())

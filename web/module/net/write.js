@@ -6,7 +6,7 @@ import { getPublicKey, isSignedBy, sign } from "../crypto/signature.js";
 import { encode } from "../log/encode.js";
 import { enums } from "../log/schema.js";
 import { decode } from "../log/wire.js";
-import { isRetryable, Refusal } from "../refusal.js";
+import { checked, isRetryable, Refusal } from "../refusal.js";
 import { read } from "./read.js";
 
 /** The ledger takes a write that expires within ten minutes. Half of that forgives a clock that is wrong either way. */
@@ -70,19 +70,35 @@ export async function settleWrite({ evidence, gateways, link }, signed, prove, o
       const final = () => finalRefusal(evidence.eras.present, signed, error);
       // Its signatures do not name their era, which may be one that is not known yet.
       const refusal = final() ?? (!error.retryable && (await call("GetEras", {}).then(final, final)));
+      if (refusal?.firstLeaf) refusal.madeBefore = await madeBefore(call, evidence, signed, refusal.firstLeaf);
       if (refusal) return { refusal };
       throw error.retryable ? error : new Refusal("FalseAnswer", `no replicas signed this refusal: ${error.message}`);
     }
     try {
       return { made: await prove(call, outcome) };
     } catch (error) {
-      // It was a read that was refused, perhaps by one replica, and not the write.
-      throw error.retryable || error.reason === "FalseAnswer" ? error : new Refusal("Unavailable", error.message);
+      throw unproved(error);
     }
   };
   const { made, refusal } = await read(gateways, link, attempt, options).catch((cause) => Promise.reject(unsettled(signed, cause)));
   if (refusal) throw refusal;
   return made;
+}
+
+/** It was a read that was refused, perhaps by one replica, and not the write. @param {any} error */
+const unproved = (error) => (error.retryable || error.reason === "FalseAnswer" ? error : new Refusal("Unavailable", error.message));
+
+/**
+ * Returns the poll that an earlier request of the same signer and nonce has made. The replicas do not sign which leaf has it.
+ * @type {(call: import("./rolls.js").Call, evidence: any, signed: Record<string, string>, leaf: string) => Promise<number | undefined>}
+ */
+async function madeBefore(call, evidence, signed, leaf) {
+  const { request, nonce } = openWrite(signed);
+  if (!request) return undefined;
+  const { proof } = await call("GetLeaves", { from: leaf, limit: 1 }).catch((error) => Promise.reject(unproved(error)));
+  const [event] = checked(() => evidence.eras.events(proof));
+  if (event?.requested?.requester !== signed.signer || event.signed?.[0].nonce !== nonce) throw new Refusal("FalseAnswer", "the log does not show the earlier request that it names");
+  return Number(event.job);
 }
 
 function unsettled(signed, cause) {
@@ -94,12 +110,12 @@ function unsettled(signed, cause) {
 /** Returns the refusal in a gateway's error, if Q replicas have signed it for this write. docs/formats.md has the format. */
 function finalRefusal(era, signed, { encoded }) {
   try {
-    const { reason, message = "", signatures = [] } = decode("Refusal", fromBase64(encoded));
+    const { reason, message = "", signatures = [], firstLeaf } = decode("Refusal", fromBase64(encoded));
     const number = enums.Reason.split(/\s+/).indexOf(reason) + 1;
     const writeId = sha256(concat(fromHex(signed.signer), fromBase64(signed.write)));
     const said = concat(utf8("quorumglass/v2/refusal\n"), fromHex(era.id), writeId, Uint8Array.of(0, 0, 0, number));
     const isFinal = number > 0 && !isRetryable(reason) && isSignedByQuorum(era, said, signatures);
-    return isFinal ? new Refusal(reason, message) : undefined;
+    return isFinal ? Object.assign(new Refusal(reason, message), firstLeaf && { firstLeaf }) : undefined;
   } catch {
     return undefined; // what cannot be read is not signed
   }

@@ -1,6 +1,6 @@
 // Turns an election's plan into its contests' requests, and pays for each once. It follows internal/net/client/election.
 
-import { toBase64, toHex, utf8 } from "../bytes.js";
+import { concat, fromBase64, toBase64, toHex, utf8 } from "../bytes.js";
 import { sha256 } from "../crypto/chain.js";
 import { encode } from "../log/encode.js";
 import { meetsLimits } from "../records.js";
@@ -12,7 +12,7 @@ import { cellOf, hasWeights } from "./voters.js";
 /** @import { ElectionPlan, Launching, Status, Terms } from "../organiser.js" */
 /** @import { Breakdown } from "../net/rolls.js" */
 /** @typedef {{breakdown: number, groups: number[]}} Limit */
-/** @typedef {{nonce: string, digest?: string, requests: Record<number, string>}} Journal has all that a launch must not decide twice. */
+/** @typedef {{nonce: string, digest?: string, requests: Record<number, string>, keyless?: Record<number, number>}} Journal has all that a launch must not decide twice. */
 
 const [mostContests, longestTitle, longestDescription] = [256, 256, 4096];
 
@@ -84,9 +84,18 @@ export function openJournal(saved) {
 }
 
 /**
+ * Is the same at every try, so the ledger makes one poll of a contest whatever its journal has forgotten. Only a poll that got no key gives it another.
+ * @type {(journal: Journal, place: number) => Uint8Array}
+ */
+function nonceOf({ nonce, digest, keyless }, place) {
+  const name = sha256(utf8(`quorumglass/v4/contest\n${digest}\n${place}\n${keyless?.[place] ?? 0}`));
+  return concat(utf8("once"), name.subarray(0, 8), fromBase64(nonce).subarray(0, 3), Uint8Array.of(place));
+}
+
+/**
  * @typedef {object} Payer
  * @property {(plan: any) => Promise<object>} quote
- * @property {(plan: any) => Promise<string>} sign
+ * @property {(plan: any, nonce: Uint8Array) => Promise<string>} sign
  * @property {(request: string) => Promise<{id: number}>} submit
  * @property {(id: number) => Promise<Status & {neverOpened: boolean}>} opening waits until a poll has its key, or has failed
  */
@@ -108,18 +117,23 @@ export async function payForContests(plans, journal, { quote, sign, submit, open
     if (error instanceof Refusal && !("request" in error)) await note(place, undefined);
     throw error;
   });
-  /** @param {number} place */
-  const earlierPoll = async (place) => {
-    const id = await settle(place, journal.requests[place]).catch((error) => (journal.requests[place] ? Promise.reject(error) : 0));
-    return id && !(await opening(id)).neverOpened ? id : 0;
+  /** @type {(place: number, id?: number) => Promise<number>} */
+  const unlessKeyless = async (place, id = 0) => {
+    if (!id || !(await opening(id)).neverOpened) return id;
+    journal.keyless = { ...journal.keyless, [place]: id };
+    return 0;
   };
+  /** @param {number} place */
+  const earlierPoll = async (place) => unlessKeyless(place, await settle(place, journal.requests[place]).catch((error) => (journal.requests[place] ? Promise.reject(error) : error.madeBefore)));
+  /** @type {(place: number, plan: Record<string, any>) => Promise<number>} */
+  const newPoll = (place, plan) => createInLine(plan, {
+    quote,
+    sign: async (asked) => sign({ ...asked, fee: asked.fee ?? /** @type {{fee: number}} */ (await quote(asked)).fee }, nonceOf(journal, place)),
+    submit: (request) => note(place, request).then(() => settle(place, request)),
+  }).catch(async (error) => (error.madeBefore ? (await unlessKeyless(place, error.madeBefore)) || newPoll(place, plan) : Promise.reject(error)));
   const polls = [];
   for (const [place, plan] of plans.entries()) {
-    polls.push(await inContest(plan.title, async () => (journal.requests[place] && (await earlierPoll(place))) || createInLine(plan, {
-      quote,
-      sign: async (asked) => sign({ ...asked, fee: asked.fee ?? /** @type {{fee: number}} */ (await quote(asked)).fee }),
-      submit: (request) => note(place, request).then(() => settle(place, request)),
-    })));
+    polls.push(await inContest(plan.title, async () => (journal.requests[place] && (await earlierPoll(place))) || newPoll(place, plan)));
   }
   await Promise.all(polls.map((id, place) => inContest(plans[place].title, async () => {
     const { neverOpened, failure } = await opening(id);

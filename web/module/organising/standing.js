@@ -39,7 +39,7 @@ import { weightsCast, weightsSpent } from "./weights.js";
  * @property {() => string[]} sites
  * @property {(options?: Retrying) => Promise<OpenPoll[]>} openPolls
  * @property {(plan: any, options?: Retrying) => ReturnType<Organiser["quote"]>} quote
- * @property {(plan: object, options?: Retrying) => Promise<string>} sign
+ * @property {(plan: object, options?: Retrying, nonce?: Uint8Array) => Promise<string>} sign
  * @property {(options?: Retrying) => Promise<number>} balance
  * @property {Organiser["submitPoll"]} submit
  */
@@ -342,7 +342,7 @@ export class StandingRoll {
       this.#noteLaunch(roll, plan.voters, plans);
       const polls = await payForContests(plans, journal, {
         quote: (asked) => quote(planFor(roll, asked), options),
-        sign: (asked) => sign(planFor(roll, asked), options),
+        sign: (asked, nonce) => sign(planFor(roll, asked), options, nonce),
         submit: (request) => submit(request, options),
         opening: (id) => openingOf(writer, id, options),
       }, save);

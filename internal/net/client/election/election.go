@@ -4,6 +4,7 @@
 // details of each. So no write makes a whole election, and every step here can be repeated until all its polls have taken it.
 //
 //   - launch.go pays for a [Draft], once.
+//   - nonce.go names each contest's request, for the ledger and for those who seek it.
 //   - find.go gathers an election from the number of any of its polls.
 //   - outlived.go places the polls whose details have gone.
 //   - steer.go moves the close of all its contests.

@@ -24,6 +24,8 @@ type kept struct {
 	Closes time.Time `json:"closes,omitzero"`
 	// Writes has the contests' by their places, and the roll's.
 	Writes map[int][]byte `json:"writes"`
+	// Keyless has, by place, the last poll that is known to have got no key.
+	Keyless map[int]uint64 `json:"keyless,omitempty"`
 }
 
 const rollPlace = -1
@@ -96,5 +98,20 @@ func (n note) set(write []byte) {
 		delete(n.kept.Writes, n.place)
 	}
 }
+
+// giveUp forgets the write of a poll that got no key. The log proves that, so another cannot make a second poll that takes votes.
+func (n note) giveUp(keyless uint64) error {
+	n.noteKeyless(keyless)
+	return n.Save(nil)
+}
+
+func (n note) noteKeyless(poll uint64) {
+	if n.kept.Keyless == nil {
+		n.kept.Keyless = map[int]uint64{}
+	}
+	n.kept.Keyless[n.place] = max(n.kept.Keyless[n.place], poll)
+}
+
+func (n note) Found(first []byte) error { return n.Save(first) }
 
 func (n note) Refused(context.Context, error) (signAnew bool, err error) { return true, n.Save(nil) }

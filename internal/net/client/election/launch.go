@@ -19,7 +19,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
-// A Launch pays for each contest of a draft exactly once, however often it is run with the same journal.
+// A Launch pays for each contest of a draft exactly once, however often it is run with the same journal, or with an older copy of it.
 type Launch struct {
 	Client           *organising.Client
 	Payer, Registrar ed25519.PrivateKey
@@ -71,6 +71,9 @@ func (l Launch) Request(ctx context.Context, d *Draft) (*Election, error) {
 			contest.Job, contest.Details = l.Found.Contests[place].Job, l.Found.Contests[place].Details
 			continue
 		}
+		if l.Found != nil && l.Found.Contests[place].Job != nil {
+			saved.noteKeyless(l.Found.Contests[place].Job.Id)
+		}
 		if failure != nil && (saved.Saved() == nil || api.ReasonOf(failure).Retryable()) {
 			continue
 		}
@@ -104,15 +107,19 @@ func (l Launch) requestOne(ctx context.Context, saved note, r Request, mayPay bo
 	ctx, cancel := l.Limit(ctx)
 	defer cancel()
 	var sign payment.Sign
+	var signed []byte
 	if mayPay {
-		sign = func() ([]byte, error) { return l.sign(ctx, r) }
+		sign = func() (_ []byte, err error) {
+			signed, err = l.sign(ctx, r, nonceOf(r, saved.kept.Keyless[saved.place]))
+			return signed, err
+		}
 	}
-	for isEarlier := saved.Saved() != nil; ; isEarlier = false {
+	for {
 		id, err := payment.Once(ctx, saved, l.Client.Settle, sign)
 		if err != nil {
 			return nil, err
 		}
-		if !isEarlier {
+		if bytes.Equal(saved.Saved(), signed) {
 			write, _, err := l.Client.ReadWrite(saved.Saved())
 			return &api.Job{Id: id, Stage: api.Stage_STAGE_DRAWING, Requested: &api.Requested{Spec: write.GetRequest()}}, err
 		}
@@ -120,14 +127,14 @@ func (l Launch) requestOne(ctx context.Context, saved note, r Request, mayPay bo
 		if err != nil || !neverOpened(job) || !mayPay {
 			return job, err
 		}
-		if err := saved.Save(nil); err != nil { // the log proves that failure, so this cannot make a second poll that takes votes
+		if err := saved.giveUp(id); err != nil {
 			return job, err
 		}
 	}
 }
 
 // sign goes by a fresh quote, since the earlier contests may have raised the charge.
-func (l Launch) sign(ctx context.Context, r Request) ([]byte, error) {
+func (l Launch) sign(ctx context.Context, r Request, nonce records.Nonce) ([]byte, error) {
 	if l.Journal.IsOver() {
 		return nil, ErrOver
 	}
@@ -135,7 +142,7 @@ func (l Launch) sign(ctx context.Context, r Request) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return l.Client.SignOnRoll(ctx, l.Payer, l.Registrar, quote.Spec, r.Details, records.NewNonce())
+	return l.Client.SignOnRoll(ctx, l.Payer, l.Registrar, quote.Spec, r.Details, nonce)
 }
 
 // AwaitKeys brings the records of an election's polls up to where each has its key, or has failed to get one.

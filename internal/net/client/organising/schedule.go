@@ -69,19 +69,19 @@ func (c *Client) Extend(ctx context.Context, key ed25519.PrivateKey, id uint64, 
 		if job.ClosesMs() == closes.UnixMilli() {
 			return nil, nil
 		}
-		return c.SignExtension(ctx, key, job, closes)
+		return c.SignExtension(ctx, key, job, closes, records.NewNonce())
 	})
 }
 
 // SignExtension is [client.Client.Sign] for the move that follows those in a record. It is refused as Stale if another comes first.
-func (c *Client) SignExtension(ctx context.Context, key ed25519.PrivateKey, job *api.Job, closes time.Time) ([]byte, error) {
+func (c *Client) SignExtension(ctx context.Context, key ed25519.PrivateKey, job *api.Job, closes time.Time, nonce client.Nonce) ([]byte, error) {
 	if err := CheckExtension(job, closes); err != nil {
 		return nil, err
 	}
 	if err := c.CheckProxiesLast(ctx, job.Spec().GetRoll(), closes); err != nil {
 		return nil, err
 	}
-	return c.signMove(ctx, key, job, closes)
+	return c.signMove(ctx, key, job, closes, nonce)
 }
 
 // CheckExtension says why a poll's close may not be put off to some time.
@@ -152,7 +152,7 @@ func (c *Client) signClosing(ctx context.Context, key ed25519.PrivateKey, job *a
 	if err := CheckEarlyClose(job, closes); err != nil {
 		return nil, err
 	}
-	return c.signMove(ctx, key, job, closes)
+	return c.signMove(ctx, key, job, closes, records.NewNonce())
 }
 
 // CheckOpened refuses a poll that opens later. A ballot that was sent before then could be kept by
@@ -193,9 +193,9 @@ func CheckEarlyClose(job *api.Job, closes time.Time) error {
 	return nil
 }
 
-func (c *Client) signMove(ctx context.Context, key ed25519.PrivateKey, job *api.Job, closes time.Time) ([]byte, error) {
+func (c *Client) signMove(ctx context.Context, key ed25519.PrivateKey, job *api.Job, closes time.Time, nonce client.Nonce) ([]byte, error) {
 	move := &api.Move{Job: job.GetId(), Number: uint32(len(job.GetMoves()) + 1), ClosesMs: closes.UnixMilli()}
-	return c.Sign(ctx, key, &api.Write{Action: &api.Write_Move{Move: move}})
+	return c.SignWith(ctx, key, nonce, &api.Write{Action: &api.Write_Move{Move: move}})
 }
 
 // jobToMove takes the turnout by which a poll could close, so that it is the ledger that refuses, and not one gateway.

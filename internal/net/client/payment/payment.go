@@ -24,6 +24,13 @@ type Note interface {
 	Refused(ctx context.Context, refusal error) (signAnew bool, err error)
 }
 
+// A Finder is a [Note] whose writes have a name, and which may have been restored to a time before one was made.
+type Finder interface {
+	Note
+	// Found is given the write that the ledger made in place of the saved one, and with the same nonce. It saves that instead.
+	Found(first []byte) error
+}
+
 // A Settle sends a write, as [client.Client.Settle] does.
 type Settle func(ctx context.Context, write []byte) (uint64, error)
 
@@ -73,6 +80,11 @@ func try(ctx context.Context, note Note, settle Settle, write []byte) (number ui
 	// An error that is no refusal says nothing of what an earlier try did.
 	if isUnsettled || api.ReasonOf(refusal) == api.Reason_REASON_UNSPECIFIED {
 		return number, false, refusal
+	}
+	if paid, ok := errors.AsType[*client.PaidBeforeError](refusal); ok && paid.IsAlike {
+		if finder, ok := note.(Finder); ok {
+			return paid.Job, false, finder.Found(paid.First)
+		}
 	}
 	signAnew, err := note.Refused(ctx, refusal)
 	if err != nil {

@@ -33,6 +33,7 @@ const (
 	rolls       table = 'D' // roll → api.VoterRoll
 	runs        table = 'N' // gateway → rulespb.Runs
 	contests    table = 'Q' // job → rulespb.SealedContest
+	payments    table = 'F' // a payment's name → the leaf of its write
 	releases    table = 'Y' // job → an api.Job with only its Unlocked, and that one's leaf
 )
 
