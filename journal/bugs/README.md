@@ -775,6 +775,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Only a file knew what had been paid for](only-a-file-knew-a-payment.md)
 - [Deleting a roll could crash the console](deleting-a-roll-crashed-the-console.md)
 - [A sender that hung up could crash a box](hang-up-crashed-a-box.md)
+- [A box checked spare shares after a member had hung up](spare-checked-after-a-hang-up.md)
 
 ## Reviews of the fixes
 

@@ -18,6 +18,9 @@ import (
 // longestCarry is how long a piece may stay. Its member then sends it again.
 const longestCarry = time.Minute
 
+// longestOutstay is how long spares wait for a piece that nobody will send again.
+const longestOutstay = 500 * time.Millisecond
+
 var errGaveUp = api.Refuse(api.Reason_REASON_UNAVAILABLE, "this ballot box could not get the work to the ledger")
 
 // A parcel is a checked piece, on one try to reach the ledger. Once it is queued, only its flight may use it until it has landed.
@@ -65,6 +68,7 @@ func (c *Carrier) Carry(ctx context.Context, request *api.CarryRequest, progress
 		return err
 	}
 	defer c.turnstile.Leave(*turn)
+	defer c.outstay(ctx, piece, progress)
 	discount := l.backlog.enter()
 	defer discount()
 
@@ -78,6 +82,17 @@ func (c *Carrier) Carry(ctx context.Context, request *api.CarryRequest, progress
 		return c.deliverDealing(ctx, p)
 	}
 	return c.deliverShare(ctx, p)
+}
+
+// outstay keeps the turn of a piece that is on its way to the ledger, and whose member has hung up. A member does so
+// once a replica shows it the piece in the log, which this box may not have read yet. A spare would be checked for nothing.
+func (c *Carrier) outstay(call context.Context, piece *holder.Piece, progress *Progress) {
+	if call.Err() == nil || !progress.isAt(api.CarryResponse_STEP_STORED) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(c.life, longestOutstay)
+	defer cancel()
+	awaitLog(ctx, c.cfg.Holder, piece, nil, new(struct{}))
 }
 
 // bare drops whatever no signature covers, with which a member could swell or spoil a command.

@@ -390,3 +390,31 @@ func TestAnEmptyCallLooksForBoxesThatAreNotBehind(t *testing.T) {
 		})
 	}
 }
+
+// A member hangs up once a replica shows it its piece in the log, and the box may read that later.
+func TestNoSpareIsCheckedForAPieceWhoseMemberHasHungUp(t *testing.T) {
+	for name, lost := range map[string]bool{"the piece is logged": false, "the piece is lost": true} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, func(t *testing.T, r *rig) {
+				call, hangUp := context.WithCancel(t.Context())
+				r.ledger = func(*api.SubmitWorkRequest, int) ([]api.Reason, error) {
+					first := call.Err() == nil
+					if hangUp(); first && lost {
+						return nil, errDown
+					}
+					return nil, nil
+				}
+				id, began := r.lackingOneDealing(), time.Now()
+				go r.Carry(call, r.piece(id, 1, "a"), &Progress{})
+				time.Sleep(time.Millisecond)
+				spare := <-r.send(r.piece(id, 2, "a"), nil)
+				if lost && (spare != nil || time.Since(began) > time.Second) {
+					t.Errorf("after %v the spare heard %v", time.Since(began), spare)
+				}
+				if !lost && (api.ReasonOf(spare) != api.Reason_REASON_TOO_LATE || r.checked() != 1) {
+					t.Errorf("after %d checks the spare heard %v", r.checked(), spare)
+				}
+			})
+		})
+	}
+}

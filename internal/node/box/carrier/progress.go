@@ -22,6 +22,8 @@ type Progress struct {
 
 func (p *Progress) reach(step api.CarryResponse_Step) { p.step.Store(int32(step)) }
 
+func (p *Progress) isAt(step api.CarryResponse_Step) bool { return p.step.Load() == int32(step) }
+
 func (p *Progress) response(shares []*api.Share) *api.CarryResponse {
 	return &api.CarryResponse{Step: api.CarryResponse_Step(p.step.Load()), Shares: shares}
 }
