@@ -301,3 +301,9 @@ The target was five passes of five, each under 15 minutes on 32 cores. **It is m
 
 At 06eb35a1 the cores were full for 17 minutes. Then `net/casting`, which began late, ran alone under the detector for over two, so it now starts with the longest.
 The rest is work, and no longer waiting: `organiser` took 675 s, the browser's tests 565, and `protocol/rules` and `net/client` about 490 each.
+
+## A nearly full disk
+
+ea7a0e2a passed on a clean clone, and then failed two tests on the same machine. One was [a race in the boxes](bugs/spare-checked-after-a-hang-up.md).
+In the other, the build cache had left under 15% of the disk free, so the boxes rightly took no ballots of version 2. Boxes on simulated time now see an empty disk, unless the test gives them another.
+Tests of real processes still need a fifth of the disk free.

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/keeper"
 	"github.com/quorumglass/quorumglass/internal/node/box"
@@ -134,7 +136,7 @@ func (n *Network) serveReplica(ctx context.Context, p *Process, address string) 
 	if n.config.Replica != nil {
 		n.config.Replica(p.Node, &config)
 	}
-	inner := box.Config{Dir: keeper.BoxDir(p.DataDir)}
+	inner := box.Config{Dir: keeper.BoxDir(p.DataDir), Disk: roomy{vfs.Default}}
 	if n.config.Box != nil {
 		n.config.Box(p.Node, &inner)
 	}
@@ -152,7 +154,7 @@ func (n *Network) runBox(ctx context.Context, p *Process) error {
 // BoxAt returns the program of a box that runs apart, for one that the genesis does not list.
 func (n *Network) BoxAt(address string) Program {
 	return func(ctx context.Context, p *Process) (err error) {
-		config := box.Config{Genesis: n.Genesis, Dir: p.DataDir, Network: p.Dial, Log: p.Log, Metrics: p.Metrics}
+		config := box.Config{Genesis: n.Genesis, Dir: p.DataDir, Disk: roomy{vfs.Default}, Network: p.Dial, Log: p.Log, Metrics: p.Metrics}
 		if config.Identity, err = p.Identity(); err != nil {
 			return err
 		}
