@@ -37,7 +37,7 @@ type Result struct {
 	// ShutOut is nil unless voters may have been shut out.
 	ShutOut *observing.ShutOut `json:"shut_out,omitempty"`
 	Full    bool               `json:"full,omitempty"`
-	// Unproved says that the proofs have outlived their retention.
+	// Unproved says that the proofs have outlived their retention, or were waived.
 	Unproved bool `json:"unproved,omitempty"`
 	// Locked tells a script, which sees no warning, that the result is not public yet. The console's saved copy outlives that, and leaves it out.
 	Locked bool `json:"locked,omitempty"`

@@ -164,6 +164,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Two timely voters could be refused after the close with no warning](refused-after-the-close-unwarned.md)
 - [A vote that was run again gave half of a ballot another change code](rerun-drew-another-change-code.md)
 - [A large election's list of polls could not be decoded](dense-list-of-a-roll.md)
+- [Full disks and dead boxes hid results and receipts](results-and-receipts-could-not-be-read.md)
 - [A member that started beside a silent replica gave no share for 5 s](member-starts-beside-a-silent-replica.md)
 - [Beside a dead box, one whose syncs took over 3 s let no ballot through](slow-box-beside-a-dead-one.md)
 - [Boxes whose disks hang on dealings were ready, and polls were sold on them](hung-boxes-are-ready-and-sold.md)

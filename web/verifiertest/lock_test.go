@@ -34,6 +34,7 @@ func TestALockedPollFromTheCommandLine(t *testing.T) {
 	s.succeed(s.binary, "poll", "close", "1")
 	says("results 1 --wait", 0, "3 of 3 voted")
 	says("results 1 --json", 0, `"locked":true`)
+	says("results 1 --without-proofs", 0, "read without their proofs, on request")
 	says("audit 1 --quick --unlock", 0, "Bo")
 	s.succeed(s.binary, "key", "new", "other.key")
 	says("results 1 --key other.key --json", 3, "Locked")

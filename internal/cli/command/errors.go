@@ -148,7 +148,7 @@ func Judge(err error) verdict {
 		}
 	case Is[observing.ProofsAwayError](err):
 		v.Code, v.Reason = ExitUnavailable, reason.Name()
-		v.Hint = "try again later, or audit an archive of the poll; if the proofs are lost, the result can be read without them once the network's retention has ended"
+		v.Hint = `try again later, or audit an archive of the poll; "quorumglass results --without-proofs" gives the signed log's word for the figures`
 	case errors.Is(err, client.ErrNoWitness):
 		v.Code, v.Reason = ExitUnavailable, reason.Name()
 		v.Hint = "try again when a second gateway is up; or give --gateway only one, if you trust it"

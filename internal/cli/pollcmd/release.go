@@ -23,26 +23,19 @@ import (
 	"github.com/quorumglass/quorumglass/internal/organiser"
 )
 
-// openLocked opens a result for its organiser, and explains the lock to anybody else.
-func openLocked(ctx context.Context, s *command.Session, c *client.Client, locked *observing.LockedError) (*observing.Result, error) {
-	id, explained := locked.Job.GetId(), command.WithHint(locked, `its organiser can read it with --key, and release it`)
-	if s.KeyPath == "" {
-		return nil, explained
-	}
-	key, err := s.Key()
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := s.LimitStall(ctx)
-	defer cancel()
-	result, err := observing.New(c).ResultUnlessAway(ctx, key, id)
-	if locked, still := errors.AsType[*observing.LockedError](err); still && locked.Lost {
+// readWithKey opens a locked result for its organiser, and explains the lock to anybody else.
+func readWithKey(s *command.Session, c *client.Client, read func(*observing.Client) (*observing.Result, error)) (*observing.Result, error) {
+	key, noKey := s.Key() // only a lock needs it
+	result, err := read(&observing.Client{Client: c, Key: key})
+	switch locked, isLocked := errors.AsType[*observing.LockedError](err); {
+	case isLocked && noKey != nil && s.KeyPath != "":
+		return nil, noKey
+	case isLocked && locked.Lost:
 		return nil, command.WithHint(locked, `the network dropped what opens it before it was wholly upgraded to version 3.1; you can still read an archive, with "quorumglass audit --unlock"`)
-	} else if still {
-		return nil, explained
-	}
-	if err == nil && result.Private {
-		s.Warn(`this result is locked, so nobody else can read or check it until "quorumglass poll release %d"`, id)
+	case isLocked:
+		return nil, command.WithHint(locked, `its organiser can read it with --key, and release it`)
+	case err == nil && result.Private:
+		s.Warn(`this result is locked, so nobody else can read or check it until "quorumglass poll release %d"`, result.Job.Id)
 	}
 	return result, err
 }

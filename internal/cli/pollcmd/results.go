@@ -17,7 +17,7 @@ import (
 )
 
 func ResultsCommand() *cobra.Command {
-	var wait, asCSV, asHTML, asBLT bool
+	var wait, withoutProofs, asCSV, asHTML, asBLT bool
 	cmd := &cobra.Command{
 		Use:   "results POLL",
 		Short: "Check a poll's decryption, and print its result",
@@ -33,6 +33,10 @@ so, and checks only the log. A locked result needs its organiser's --key.`,
 	// Saves asking again. Off, because a poll may be open for weeks. Turn it on near the close, or in a script.
 	// Not measured, and no journal entry.
 	cmd.Flags().BoolVar(&wait, "wait", false, "wait for the poll to end")
+	// Gives a result while the poll's boxes are down. Off, because the figures are then only the signed log's word. Turn it
+	// on if they cannot wait. See journal/bugs/results-and-receipts-could-not-be-read.md.
+	cmd.Flags().BoolVar(&withoutProofs, "without-proofs", false, "take the signed log's word for the figures, as when the keepers' ballot boxes are down")
+	cmd.MarkFlagsMutuallyExclusive("wait", "without-proofs")
 	// These give a file for a spreadsheet or a printer. Off, because a terminal wants text. Turn one on to save
 	// the result. Not measured, and no journal entry.
 	cmd.Flags().BoolVar(&asCSV, "csv", false, "print CSV")
@@ -49,7 +53,12 @@ so, and checks only the log. A locked result needs its organiser's --key.`,
 		if err != nil {
 			return err
 		}
-		result, err := ReadResult(ctx, s, c, id, wait)
+		var result *observing.Result
+		if withoutProofs {
+			result, err = readWithoutProofs(ctx, s, c, id)
+		} else {
+			result, err = ReadResult(ctx, s, c, id, wait)
+		}
 		if err != nil {
 			return err
 		}
@@ -71,15 +80,18 @@ so, and checks only the log. A locked result needs its organiser's --key.`,
 
 // ReadResult also opens a locked one, with its organiser's key.
 func ReadResult(ctx context.Context, s *command.Session, c *client.Client, id uint64, wait bool) (*observing.Result, error) {
-	result, err := fetchResult(ctx, s, c, id, wait)
-	if locked, ok := errors.AsType[*observing.LockedError](err); ok {
-		return openLocked(ctx, s, c, locked)
-	}
-	return result, err
+	return readWithKey(s, c, func(reader *observing.Client) (*observing.Result, error) {
+		return fetchResult(ctx, s, reader, id, wait)
+	})
 }
 
-func fetchResult(ctx context.Context, s *command.Session, c *client.Client, id uint64, wait bool) (*observing.Result, error) {
-	reader := observing.New(c)
+func readWithoutProofs(ctx context.Context, s *command.Session, c *client.Client, id uint64) (*observing.Result, error) {
+	ctx, cancel := s.LimitStall(ctx)
+	defer cancel()
+	return readWithKey(s, c, func(reader *observing.Client) (*observing.Result, error) { return reader.ResultWithoutProofs(ctx, id) })
+}
+
+func fetchResult(ctx context.Context, s *command.Session, reader *observing.Client, id uint64, wait bool) (*observing.Result, error) {
 	if wait {
 		reader.OnProofsAway = func(away observing.ProofsAwayError) { s.Warn("%s; waiting for them", away.Sentence()) }
 		observer := reader.NewObserver(id)
@@ -88,7 +100,7 @@ func fetchResult(ctx context.Context, s *command.Session, c *client.Client, id u
 	}
 	ctx, cancel := s.LimitStall(ctx)
 	defer cancel()
-	result, err := reader.ResultUnlessAway(ctx, nil, id)
+	result, err := reader.ResultUnlessAway(ctx, reader.Key, id)
 	if api.ReasonOf(err) == api.Reason_REASON_TOO_EARLY {
 		err = command.WithHint(err, "add --wait to wait for it")
 	}
@@ -103,7 +115,7 @@ func WarnBesideFile(v resultview.Result, s *command.Session) {
 	}
 	s.Warn(`the ballots were taken on the word of %s; "quorumglass audit %d" checks them`, signers, v.Poll)
 	if v.Unproved {
-		s.Warn("the proofs have outlived the network's retention, so these figures are only the signed log's word")
+		s.Warn("the proofs have outlived the network's retention, or were waived, so these figures are only the signed log's word")
 	}
 	if note := v.PaperNote(); note != "" {
 		fmt.Fprintln(s.Notes, note)

@@ -2,6 +2,8 @@ package bubble_test
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,11 +12,11 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/node/ledger"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 )
 
 // withDisksToFill gives a test what fills every replica's disk, and returns once each has found that out.
@@ -32,10 +34,7 @@ func withDisksToFill(t *testing.T, test func(t *testing.T, n *bubble.Network, fi
 	})
 }
 
-func TestBugFullDisksHideALockedResultFromItsOrganiser(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestFullDisksGiveALockedResultToItsOrganiser(t *testing.T) {
 	withDisksToFill(t, func(t *testing.T, n *bubble.Network, fill func()) {
 		spec := n.Spec(10 * time.Second)
 		spec.LockKey = organising.AskForLock(true)
@@ -44,16 +43,18 @@ func TestBugFullDisksHideALockedResultFromItsOrganiser(t *testing.T) {
 		n.AwaitStage(p.ID, api.Stage_STAGE_COMPLETE)
 		must(observing.New(n.Client).ResultFor(n.Context(), n.Treasury, p.ID))
 		fill()
-		if _, err := observing.New(n.NewClient()).ResultFor(n.Context(), n.Treasury, p.ID); err != nil {
-			t.Errorf("with full disks the organiser gets no result: %v", err)
+		organiser := &observing.Client{Client: n.NewClient(), Key: n.Treasury}
+		observer := organiser.NewObserver(p.ID)
+		defer observer.Close()
+		for _, read := range []func(context.Context, uint64) (*observing.Result, error){organiser.Result, observer.Await} {
+			if result, err := read(n.Context(), p.ID); err != nil || !result.Private || result.Unproved || result.Counts[1] != 1 {
+				t.Errorf("with full disks the organiser gets %+v, %v", result, err)
+			}
 		}
 	})
 }
 
-func TestBugFullDisksGiveNoReceiptForACountedBallotThatIsSentAgain(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestFullDisksGiveTheReceiptOfACountedBallotThatIsSentAgain(t *testing.T) {
 	withDisksToFill(t, func(t *testing.T, n *bubble.Network, fill func()) {
 		p := n.Request(n.Spec(time.Hour))
 		pass := organising.New(n.Client).PassFor(n.Treasury, p.Job, organising.Voter{Weight: 1})
@@ -67,19 +68,35 @@ func TestBugFullDisksGiveNoReceiptForACountedBallotThatIsSentAgain(t *testing.T)
 	})
 }
 
-func TestBugACompletePollHasNoResultWhileItsBoxesAreDown(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestAResultIsGivenWithoutItsProofsOnlyOnRequestWhileItsBoxesAreDown(t *testing.T) {
 	bubble.Run(t, bubble.Config{Replicas: 3, Shards: 1}, func(t *testing.T, n *bubble.Network) {
-		p := n.Request(n.Spec(10 * time.Second))
-		must(p.Vote(0, voting.Answer{1}))
-		p.Result()
+		polls := map[string]*bubble.Poll{}
+		for _, kind := range []string{"plain", "locked", "released"} {
+			spec := n.Spec(10 * time.Second)
+			spec.LockKey = organising.AskForLock(kind != "plain")
+			polls[kind] = n.Request(spec)
+			must(polls[kind].Vote(0, voting.Answer{1}))
+		}
+		for _, p := range polls {
+			n.AwaitStage(p.ID, api.Stage_STAGE_COMPLETE)
+		}
+		check(t, organising.New(n.Client).Release(n.Context(), n.Treasury, polls["released"].ID))
 		for _, box := range n.Boxes {
 			box.Kill()
 		}
-		if _, err := observing.New(n.NewClient()).Result(n.Context(), p.ID); err != nil {
-			t.Errorf("with the boxes down a reader gets no result: %v", err)
+		anybody := observing.New(n.NewClient())
+		if _, err := anybody.ResultUnlessAway(n.Context(), nil, polls["plain"].ID); !errors.As(err, new(observing.ProofsAwayError)) {
+			t.Errorf("a reader who has not waived the proofs gets %v", err)
+		}
+		if _, err := anybody.ResultWithoutProofs(n.Context(), polls["locked"].ID); api.ReasonOf(err) != api.Reason_REASON_LOCKED {
+			t.Errorf("a stranger who asks for a locked result gets %v", err)
+		}
+		organiser := &observing.Client{Client: n.NewClient(), Key: n.Treasury}
+		for kind, reader := range map[string]*observing.Client{"plain": anybody, "released": anybody, "locked": organiser} {
+			result := must(reader.ResultWithoutProofs(n.Context(), polls[kind].ID))
+			if !slices.Equal(result.Counts, []uint64{0, 1, 0}) || !result.Unproved || !slices.Contains(result.Trusted, evidence.TrustedWaived) {
+				t.Errorf("the %s poll gives %+v", kind, result)
+			}
 		}
 	})
 }

@@ -33,3 +33,6 @@ const (
 
 // TrustedCounts is what it takes on trust as well, once the proofs have been deleted.
 const TrustedCounts = "that these figures are the decryption of that total: the proofs have outlived the network's retention, and only an archive has them"
+
+// TrustedWaived takes its place for a reader who has asked to do without them.
+const TrustedWaived = "that these figures are the decryption of that total: they were read without their proofs, on request"

@@ -38,6 +38,22 @@ export async function openLock(evidence, { record, request, dealings, keys }, se
   return releaseOf(network, secret, request, spec, dealings);
 }
 
+/** How long an organiser waits to hear whether a result has been released. */
+const releasePatienceMs = 4000;
+
+/**
+ * Takes a GetRelease that gets no answer for one that shows none. Any replica can show a release, but to say that there
+ * is none takes a ledger that can write. The organiser's key gives the same pad either way.
+ * @type {(call: Call) => Call}
+ */
+const impatient = (call) => (method, ...rest) => {
+  if (method !== "GetRelease") return call(method, ...rest);
+  return new Promise((resolve, reject) => {
+    const timer = setTimeout(resolve, releasePatienceMs, {});
+    call(method, ...rest).then(resolve, (error) => (error.reason === "Unavailable" ? resolve({}) : reject(error))).finally(() => clearTimeout(timer));
+  });
+};
+
 /**
  * Returns a complete poll's release: the one that is logged, or else the one that its organiser's key gives. It sends nothing secret.
  * The proofs are checked once the read is over, so that their time is not taken for a gateway's.
@@ -50,7 +66,7 @@ async function ownRelease(writer, id, secret, options) {
     const record = await endedFrom(call, evidence, id);
     if (record.final.failure) throw failureOf(id, record);
     try {
-      return { release: await releaseFrom(call, evidence, record) };
+      return { release: await releaseFrom(impatient(call), evidence, record) };
     } catch (error) {
       if (!(error instanceof Refusal && error.reason === "Locked")) throw error;
     }

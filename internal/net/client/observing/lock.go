@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
@@ -42,7 +43,8 @@ func (e *LockedError) Unwrap() error {
 
 // padOf returns the pad of a complete poll: none if it has no lock, and otherwise the one that was
 // released, or else the one that the organiser's key opens. That key may be nil.
-func (c *Client) padOf(ctx context.Context, record *api.Job, key ed25519.PrivateKey) (pad []byte, private bool, err error) {
+func (c *Client) padOf(ctx context.Context, ended ending, key ed25519.PrivateKey) (pad []byte, private bool, err error) {
+	record := ended.job
 	if !record.Spec().Locked() {
 		return nil, false, nil
 	}
@@ -50,8 +52,10 @@ func (c *Client) padOf(ctx context.Context, record *api.Job, key ed25519.Private
 	if err != nil {
 		return nil, false, err
 	}
-	release, err := c.loggedRelease(ctx, job)
-	if private = err == nil && release == nil; private {
+	proof, release, err := c.findRelease(ctx, job, key)
+	if private = err == nil && proof == nil; proof != nil {
+		release, err = c.loggedRelease(ctx, job, proof, ended.unproved)
+	} else if private && release == nil {
 		release, err = c.openLock(ctx, job, key)
 	}
 	if lost := private && api.ReasonOf(err) == api.Reason_REASON_GONE && client.Outlived(c.Trusted(), record); lost || errors.Is(err, ErrNotOrganiser) {
@@ -60,20 +64,41 @@ func (c *Client) padOf(ctx context.Context, record *api.Job, key ed25519.Private
 	return release.Pad(c.Evidence().Profile), private, err
 }
 
-// loggedRelease returns nil if there is none. It checks one for as long as the dealings are kept.
-func (c *Client) loggedRelease(ctx context.Context, job *evidence.Job) (records.Release, error) {
-	id, spec := job.Record.Id, job.Record.Spec()
-	proof, err := c.ReleaseProof(ctx, id)
-	if proof == nil || err != nil {
-		return nil, err
+// releasePatience is how long an organiser waits to hear whether a result has been released.
+const releasePatience = 4 * time.Second
+
+// findRelease returns the proof of a poll's release, or nil if it has none. Any replica can show one, but to say that there is none takes a
+// ledger that can write. So if no answer comes, it returns the release that the organiser's key gives, which has the same pad.
+func (c *Client) findRelease(ctx context.Context, job *evidence.Job, key ed25519.PrivateKey) (*api.LogProof, records.Release, error) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	opened := make(chan records.Release, 1)
+	defer time.AfterFunc(releasePatience, func() {
+		if own, err := c.openLock(ctx, job, key); err == nil {
+			opened <- own
+			stop()
+		}
+	}).Stop()
+	proof, err := c.ReleaseProof(ctx, job.Record.Id)
+	switch {
+	case err == nil:
+		return proof, nil, nil
+	case len(opened) > 0:
+		return nil, <-opened, nil
 	}
+	return nil, nil, err
+}
+
+// loggedRelease checks a release for as long as the dealings are kept, unless it is to go unproved.
+func (c *Client) loggedRelease(ctx context.Context, job *evidence.Job, proof *api.LogProof, unproved bool) (records.Release, error) {
+	id, spec := job.Record.Id, job.Record.Spec()
 	unlocked, err := c.Evidence().Unlocked(id, proof)
 	if err != nil {
 		return nil, err
 	}
 	release, err := c.Blob(ctx, unlocked.ReleaseHash)
-	if err != nil {
-		return nil, err
+	if err != nil || unproved {
+		return release, err
 	}
 	_, err = client.Read(ctx, c.Client, func(ctx context.Context, g *client.Gateway) (struct{}, error) {
 		slices, err := client.SlicesFrom(ctx, g, id, []uint32{records.Seats(spec)})

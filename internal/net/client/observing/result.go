@@ -54,7 +54,7 @@ type Result struct {
 	// Inquorate says how its meeting lacked a quorum, if it did. Only a console can set that, since the network knows no attendance.
 	Inquorate string
 
-	// Unproved says that the proofs of the decryption have outlived their retention. The counts are then the signed log's word.
+	// Unproved says that the proofs of the decryption have outlived their retention, or were waived. The counts are then the signed log's word.
 	Unproved bool
 	// Trusted says in words what was not checked. Show it with the result.
 	Trusted []string
@@ -94,7 +94,7 @@ func newResult(ctx context.Context, job *api.Job, opened records.Opened) (*Resul
 // [*client.FailedError], and one that is not yet final a refusal as TooEarly. To wait
 // for a result, use an [Observer]. One that awaits its release gives a [*LockedError].
 func (c *Client) Result(ctx context.Context, id uint64) (*Result, error) {
-	return c.ResultFor(ctx, nil, id)
+	return c.ResultFor(ctx, c.Key, id)
 }
 
 // ResultFor is [Client.Result], but also opens a locked result if the key is its organiser's.
@@ -123,8 +123,23 @@ func (c *Client) ResultFor(ctx context.Context, key ed25519.PrivateKey, id uint6
 	return c.openResult(ctx, key, ended)
 }
 
+// ResultWithoutProofs is [Client.Result] for whoever cannot wait for a poll's boxes, and so takes the signed log's word.
+// It is never a fallback: gateways could then have any result go unproved, by holding its proofs back.
+func (c *Client) ResultWithoutProofs(ctx context.Context, id uint64) (*Result, error) {
+	job, err := client.ReadPresent(ctx, c.Client, func(ctx context.Context, g *client.Gateway) (client.ProvenJob, error) {
+		return c.endedFrom(ctx, g, &api.GetJobRequest{Id: id})
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := client.Failure(job.Record); err != nil {
+		return nil, err
+	}
+	return c.unprovedResult(ctx, c.Key, job.Record, evidence.TrustedWaived)
+}
+
 func (c *Client) openResult(ctx context.Context, key ed25519.PrivateKey, ended ending) (*Result, error) {
-	pad, private, err := c.padOf(ctx, ended.job, key)
+	pad, private, err := c.padOf(ctx, ended, key)
 	if err != nil {
 		return nil, err
 	}
@@ -144,6 +159,8 @@ func (c *Client) openResult(ctx context.Context, key ed25519.PrivateKey, ended e
 type ending struct {
 	job  *api.Job
 	open func(pad []byte) (records.Opened, error)
+	// unproved says that nothing is to be asked of its boxes.
+	unproved bool
 }
 
 // loggedResult is for a poll whose proofs are said to be gone. Before their time, that is no reason to do without them.
@@ -152,11 +169,16 @@ func (c *Client) loggedResult(ctx context.Context, key ed25519.PrivateKey, id ui
 	if err != nil || job.GetStage() != api.Stage_STAGE_COMPLETE || !client.Outlived(c.Trusted(), job) {
 		return nil, gone
 	}
-	result, err := c.openResult(ctx, key, ending{job, func(pad []byte) (records.Opened, error) { return c.openUnproved(ctx, job, pad) }})
+	return c.unprovedResult(ctx, key, job, evidence.TrustedCounts)
+}
+
+func (c *Client) unprovedResult(ctx context.Context, key ed25519.PrivateKey, job *api.Job, trusted string) (*Result, error) {
+	open := func(pad []byte) (records.Opened, error) { return c.openUnproved(ctx, job, pad) }
+	result, err := c.openResult(ctx, key, ending{job: job, open: open, unproved: true})
 	if err != nil {
 		return nil, err
 	}
-	result.Unproved, result.Trusted = true, append(result.Trusted, evidence.TrustedCounts)
+	result.Unproved, result.Trusted = true, append(result.Trusted, trusted)
 	return result, nil
 }
 
@@ -209,16 +231,24 @@ func (c *Client) ShutOut(ctx context.Context, job *api.Job) (ShutOut, error) {
 	return seal.Examine(job, notes), err
 }
 
+// endedFrom refuses as TooEarly if a poll is not final.
+func (c *Client) endedFrom(ctx context.Context, g *client.Gateway, request *api.GetJobRequest) (client.ProvenJob, error) {
+	request.AtLeast = api.Stage_STAGE_COMPLETE
+	job, err := c.JobFrom(ctx, g, request)
+	if err == nil && !job.Record.GetStage().Final() {
+		err = api.Refuse(api.Reason_REASON_TOO_EARLY, "poll %d has no result yet: it is in stage %s", request.Id, job.Record.GetStage().Name())
+	}
+	return job, err
+}
+
 // resultFrom takes everything from one gateway. The log does not name the
 // slices, so a share that fails may be the fault of whoever supplied them.
 // If only those or the proofs cannot be had, the record comes with the error.
 func (c *Client) resultFrom(ctx context.Context, g *client.Gateway, id uint64) (ending, error) {
-	job, err := c.JobFrom(ctx, g, &api.GetJobRequest{Id: id, WithTotal: true, AtLeast: api.Stage_STAGE_COMPLETE})
+	job, err := c.endedFrom(ctx, g, &api.GetJobRequest{Id: id, WithTotal: true})
 	switch {
 	case err != nil:
 		return ending{}, err
-	case !job.Record.GetStage().Final():
-		return ending{}, api.Refuse(api.Reason_REASON_TOO_EARLY, "poll %d has no result yet: it is in stage %s", id, job.Record.GetStage().Name())
 	case client.Failure(job.Record) != nil:
 		return ending{job: job.Record}, nil
 	}
@@ -242,8 +272,8 @@ func (c *Client) resultFrom(ctx context.Context, g *client.Gateway, id uint64) (
 	if record.Spec().Locked() {
 		// The tally must wait for the pad, and a false total is this gateway's fault.
 		_, err := records.Total(job.Crypto.Params(), record, job.Answer.GetTotal())
-		return ending{record, func(pad []byte) (records.Opened, error) { return check.Finish(record, pad) }}, client.FalseAnswer(err)
+		return ending{job: record, open: func(pad []byte) (records.Opened, error) { return check.Finish(record, pad) }}, client.FalseAnswer(err)
 	}
 	opened, err := check.Finish(record, nil)
-	return ending{record, func([]byte) (records.Opened, error) { return opened, nil }}, client.FalseAnswer(err)
+	return ending{job: record, open: func([]byte) (records.Opened, error) { return opened, nil }}, client.FalseAnswer(err)
 }
