@@ -774,6 +774,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A lost register could not be made again from its own file](own-file-restored-nothing.md)
 - [A restored folder paid for an election again](restored-folder-paid-for-an-election-again.md)
 - [Only a file knew what had been paid for](only-a-file-knew-a-payment.md)
+- [A liar could hide a motion by waiting for its end](liar-waits-for-a-motions-end.md)
 - [Deleting a roll could crash the console](deleting-a-roll-crashed-the-console.md)
 - [A sender that hung up could crash a box](hang-up-crashed-a-box.md)
 - [A box checked spare shares after a member had hung up](spare-checked-after-a-hang-up.md)

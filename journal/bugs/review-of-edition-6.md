@@ -26,5 +26,5 @@ It costs a second question where another poll is listed, and the clock is slow o
 
 ## Leads
 
-- A fast clock dates a guess too late. A liar could hold the question until a hidden motion is sealed, if it ends within that error.
+- A fast clock dated a guess too late. That [is mended](liar-waits-for-a-motions-end.md).
 - A fall is lost if another change of the roll overtakes it, or if 4.0 made the move. The size is then as in 4.0.

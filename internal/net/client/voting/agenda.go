@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/disclosure"
@@ -59,6 +60,8 @@ type agenda struct {
 	// forOthers counts the unsealed polls that were left out for not admitting the cell. isOthers says that they were not, since there was no other.
 	forOthers int
 	isOthers  bool
+	// asked is when the voter first asked for it, if a poll is to be chosen from it.
+	asked time.Time
 }
 
 func (a agenda) has(id uint64) bool {

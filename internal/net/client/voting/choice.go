@@ -59,14 +59,14 @@ func (c *Client) OpenFor(ctx context.Context, pass client.Pass) (*Poll, error) {
 	if pass.Roll == 0 {
 		return c.OpenToVote(ctx, pass.RollID())
 	}
-	ctx, known := rpc.ForVoter(ctx, pass.Roll), new(proofs)
+	ctx, known, asked := rpc.ForVoter(ctx, pass.Roll), new(proofs), time.Now()
 	poll, noPoll := c.open(ctx, pass.Roll, func(ctx context.Context, g *client.Gateway, _ uint64) (*Poll, error) {
 		return c.pollUnlessRollFrom(ctx, g, agendaQuery{roll: pass.Roll, orOld: true, cell: &pass.Group, known: known})
 	})
 	if poll != nil || (noPoll != nil && api.ReasonOf(noPoll) != api.Reason_REASON_NOT_FOUND) {
 		return poll, noPoll
 	}
-	choice, err := c.choiceFor(ctx, pass, known)
+	choice, err := c.choiceFor(ctx, pass, known, asked)
 	if err != nil {
 		return nil, err
 	}
@@ -86,7 +86,7 @@ func (c *Client) OpenFor(ctx context.Context, pass client.Pass) (*Poll, error) {
 }
 
 // choiceFor lists the open polls that admit a pass. If there is none it lists the others, which will then say why it is refused.
-func (c *Client) choiceFor(ctx context.Context, pass client.Pass, known *proofs) (*ChoiceError, error) {
+func (c *Client) choiceFor(ctx context.Context, pass client.Pass, known *proofs, asked time.Time) (*ChoiceError, error) {
 	query := agendaQuery{roll: pass.RollID(), orOld: true, cell: &pass.Group, known: known}
 	list, err := c.agendaOf(ctx, query)
 	if err == nil && len(list.polls) == 0 && list.forOthers > 0 && c.hasOtherVotes {
@@ -111,6 +111,7 @@ func (c *Client) choiceFor(ctx context.Context, pass client.Pass, known *proofs)
 	if err != nil {
 		return nil, err
 	}
+	list.asked = asked
 	return &ChoiceError{pass.RollID(), begunOrAll(list.records()), &list, known}, nil
 }
 
@@ -169,6 +170,7 @@ func (c *Client) CheckMeant(ctx context.Context, poll *Poll, firstTried time.Tim
 	}
 	g := cmp.Or(poll.guess, &guess{fromMs: math.MaxInt64, toMs: time.Now().Add(max(ahead, 0)).UnixMilli(), at: time.Now()})
 	g.fromMs, g.fresh = min(g.fromMs, firstTried.Add(min(ahead, 0)).UnixMilli()), nil
+	g.sought = max(g.sought, g.at.Sub(firstTried))
 	poll.guess = g
 	return nil
 }

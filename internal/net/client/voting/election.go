@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -110,7 +111,7 @@ func (c *Client) orAskAgain(ctx context.Context, pass client.Pass, choice *Choic
 	if choice != nil && choice.list != nil {
 		return choice, nil
 	}
-	return c.choiceFor(ctx, pass, new(proofs))
+	return c.choiceFor(ctx, pass, new(proofs), time.Now())
 }
 
 // fetchDetails passes over those that are past their retention.

@@ -22,6 +22,8 @@ type guess struct {
 	fromMs, toMs int64
 	// at is when, by the clock that never jumps.
 	at time.Time
+	// sought is for how long before that the voter had been asking. A liar could hold its list until their poll has ended.
+	sought time.Duration
 	// fresh is the list, if all that it lacks is a witness.
 	fresh *agenda
 	// doubted polls must be proved to have ended, whether they are listed or not.
@@ -35,7 +37,8 @@ func guessFrom(list agenda) *guess {
 	now := time.Now()
 	own := now.UnixMilli()
 	theirs := cmp.Or(list.oldMs, own)
-	g := &guess{fromMs: min(own, theirs), toMs: max(own, theirs), at: now, doubted: list.doubted}
+	sought := now.Sub(cmp.Or(list.asked, now))
+	g := &guess{fromMs: min(own-sought.Milliseconds(), theirs), toMs: max(own, theirs), at: now, sought: sought, doubted: list.doubted}
 	if list.oldMs == 0 {
 		g.fresh = &list
 	}

@@ -41,22 +41,27 @@ func (c *Client) signedRivalsOf(ctx context.Context, poll *Poll) ([]*api.Job, er
 
 func (c *Client) signedRivalsFrom(ctx context.Context, g *client.Gateway, poll *Poll) ([]*api.Job, error) {
 	when := *poll.guess
-	listed, made, err := c.signedPollsFrom(ctx, g, poll, when.fromMs)
+	sinceMs := when.fromMs - questionsWay.Milliseconds() // so that a true clock needs no second question
+	listed, made, err := c.signedPollsFrom(ctx, g, poll, sinceMs)
 	if err != nil {
 		return nil, err
 	}
-	// A slow clock would make rivals of polls that had ended, and none of those that had just opened.
-	isSlow := when.fresh != nil && made.soonestMs > when.fromMs
+	// A fast clock would make no rival of a poll that has ended since. A slow one would make
+	// rivals of those that had ended before, and none of those that had just opened.
+	firstMs := made.soonestMs - when.sought.Milliseconds()
+	isSlow := when.fresh != nil && firstMs > when.fromMs
 	if isSlow {
-		when.fromMs, when.toMs = made.soonestMs, max(when.toMs, made.soonestMs)
+		when.fromMs, when.toMs = firstMs, max(when.toMs, made.soonestMs)
 	}
-	if (isSlow || made.latestMs > when.toMs) && (listed.IsCutShort() || len(otherThan(poll, listed)) > 0) {
+	if firstMs < sinceMs || ((isSlow || made.latestMs > when.toMs) && (listed.IsCutShort() || len(otherThan(poll, listed)) > 0)) {
 		var again dating // which is closer, if the first question had to wait for the ledger
-		if listed, again, err = c.signedPollsFrom(ctx, g, poll, when.fromMs); err != nil {
+		if listed, again, err = c.signedPollsFrom(ctx, g, poll, min(when.fromMs, firstMs)); err != nil {
 			return nil, err
 		}
+		firstMs = max(firstMs, again.soonestMs-when.sought.Milliseconds())
 		when.toMs = max(when.toMs, min(made.latestMs, again.latestMs))
 	}
+	when.fromMs = min(when.fromMs, firstMs)
 	if listed.IsCutShort() {
 		return nil, errCutShort(when.fromMs)
 	}

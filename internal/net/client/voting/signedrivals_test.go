@@ -65,3 +65,36 @@ func TestASlowClockHidesNoMotionThatHadJustOpened(t *testing.T) {
 		}
 	})
 }
+
+func TestALiarHidesNoMotionByWaitingForItsEnd(t *testing.T) {
+	for name, guess := range map[string]func(p *voting.Poll, since time.Time){
+		"it holds the question of a voter whose clock is fast": func(p *voting.Poll, _ time.Time) { p.GuessAgain(time.Now()); p.SlowClock(-2 * time.Minute) },
+		"it holds its list": func(p *voting.Poll, since time.Time) { time.Sleep(time.Minute); p.GuessAgain(since) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Run(t, bubble.Config{Gateways: 1}, func(t *testing.T, n *bubble.Network) {
+				ctx, chair, voter := t.Context(), organising.New(n.Client), voting.New(n.Client)
+				roll := must(chair.GetRoll(ctx, must(chair.MakeRoll(ctx, n.Treasury, &api.MakeRoll{Registrar: keyfile.Public(n.Treasury), Size: 10}))))
+				move := func(open time.Duration) *bubble.Poll {
+					return n.Open(must(chair.RequestOnRoll(ctx, n.Treasury, n.Treasury, roll, n.Spec(open))))
+				}
+				pass := chair.PassFor(n.Treasury, move(time.Hour).Job, organising.Voter{Weight: 1})
+				time.Sleep(time.Second)
+				guessed := must(voter.OpenFor(ctx, pass))
+
+				move(30 * time.Second)
+				guess(guessed, time.Now())
+				time.Sleep(time.Minute)
+				if err := voter.Confirmation(guessed)(ctx); !errors.As(err, new(*voting.ChoiceError)) {
+					t.Errorf("got %v; want a choice of two polls", err)
+				}
+
+				guessed.GuessAgain(time.Now())
+				guessed.SlowClock(-2 * time.Minute)
+				if err := voter.Confirmation(guessed)(ctx); err != nil {
+					t.Errorf("on a fast clock, the only open motion is not confirmed: %v", err)
+				}
+			})
+		})
+	}
+}
