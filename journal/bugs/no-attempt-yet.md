@@ -7,7 +7,6 @@
 - 1,500 polls that closed together, with a restarted gateway and a paused ledger, did not recover in two runs of two. A third run, whose observers shared one client, did.
 - Polls whose deadline fell in a total outage failed 2.3 s after the replicas' return, where 2 are promised.
 - With 20,000 polls the manual wants 8 GiB for a replica, whose unit allows 4.
-- A device whose clock is over 30 s slow takes a near close for a far one, and waits at hung gateways.
 - An observer prepares 48 polls at a time, so thousands on a dead shard hold up other polls' results.
 - A killed replica took about 40 s to be level again under load. Operators and gateways may not hear of an era while a leaver still answers.
 - With over half of the stake dead, every new poll is refused for three days.

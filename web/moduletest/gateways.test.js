@@ -53,9 +53,9 @@ const evidence = {
 };
 
 /** Casts for a voter who tries the gateways in this order. Each is a script or a URL. The first few may be the poll's own. */
-async function castTo(scripts, { own = 0, ...options } = {}) {
+async function castTo(scripts, { own = 0, link = new Link(), ...options } = {}) {
   const urls = await Promise.all(scripts.map((script) => (typeof script === "string" ? script : serve(script))));
-  const [{ poll, serial }, stripe, link] = [termsOf(ballot), 4096, new Link()];
+  const [{ poll, serial }, stripe] = [termsOf(ballot), 4096];
   const order = orderOf(poll, serial, stripe, urls.length);
   const gateways = urls.map((_, gateway) => urls[order.indexOf(gateway)]);
   const network = { evidence, link, listing: { urlsOf: () => gateways, look() {} }, read: (ask, options) => read(urls, link, ask, options) };
@@ -227,4 +227,12 @@ test("a leaf that refuses a change proves nothing of the vote that stands", () =
   const eras = { events: () => [decode("Event", encode("Event", { refused: { revoked: [{ job: 7, turn: 1, weight: 5 }] } }))] };
   const shown = (turn) => Evidence.prototype.refusalOf.call({ eras }, { poll: 7, serial: 0, group: 0, weight: 5, turn }, {});
   assert.deepEqual([0, 1, 2].map(shown), [undefined, "revoked", undefined]);
+});
+
+test("a voter whose clock is an hour slow gets past hung gateways as the close is near", async () => {
+  const link = new Link();
+  const dated = await serve((response) => response.writeHead(200, { Date: new Date(Date.now() + 3_590_000).toUTCString() }).end("{}"));
+  await read([dated], link, (call) => call("GetJob"));
+  const receipt = await castTo([hang, hang, answer({ receipt: good })], { link, signal: AbortSignal.timeout(25_000) });
+  assert.equal(receipt.serial, good.serial);
 });

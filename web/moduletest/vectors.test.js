@@ -86,8 +86,8 @@ test("the gateway that has a connection is among the first two", () => {
 test("the policy does what Go's does", () => {
   const stories = JSON.parse(readFileSync(new URL("../../internal/net/casting/testdata/vectors.json", import.meta.url)));
   assert.ok(stories.length > 0);
-  for (const { name, order, own, closes = 0, voters = 0, roundTrip = 0, upload = 0, draw = 0, turns } of stories) {
-    const policy = new Policy(order, { own, closes, voters, roundTrip, upload, draw });
+  for (const { name, order, own, closes = 0, voters = 0, roundTrip = 0, upload = 0, draw = 0, due, ahead, turns } of stories) {
+    const policy = new Policy(order, { own, closes, voters, roundTrip, upload, draw, due, ahead });
     for (const { at = 0, event, gateway = 0, stub = false, reason, pause, outOfTouch, ticket, stubs = [], uploads = [], movedOn = false, wake = 0, verdict = false, lone = false } of turns) {
       if (event === "receipt") break;
       if (event) policy[event]({ gateway, isStub: stub }, at, reason ?? pause);

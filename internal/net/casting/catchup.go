@@ -18,15 +18,14 @@ const (
 
 // catchUpAt is when such a voter tries one more gateway, however the others are doing, or zero.
 func (p *Policy) catchUpAt(now time.Time) time.Time {
-	if !p.heldBack || !p.hurried || len(p.untried) == 0 || !now.Before(p.nearAt.Add(intake.V)) {
+	if !p.heldBack || !p.hurried || len(p.untried) == 0 || !now.Before(p.nearAt.Add(intake.V+p.ahead)) {
 		return time.Time{}
 	}
 	return p.triedAt.Add(max(catchUpGap, p.pacedAt.Add(p.spacing(now)).Sub(p.triedAt)))
 }
 
 func (p *Policy) isOverdue(now time.Time) bool {
-	at := p.catchUpAt(now)
-	return !at.IsZero() && !now.Before(at)
+	return hasCome(p.catchUpAt(now), now) || hasCome(p.sweepAt(now), now)
 }
 
 // receiptWait is how long an upload that leaves now is given. A gateway with room awaits
@@ -39,5 +38,5 @@ func (p *Policy) receiptWait(now time.Time) time.Duration {
 	if p.heldBack && p.hurried && time.Duration(sentTo-quickUploads)*longestWait < now.Sub(p.beganAt) {
 		return leastWait
 	}
-	return p.wait
+	return p.sweptWait(now, sentTo)
 }

@@ -64,15 +64,48 @@ func TestAnHonestGatewayIsFoundBehindAsManyFaultyOnesAsInVersion31(t *testing.T)
 	}
 }
 
-func TestBugALateVoterDoesNotReachAnHonestGatewayBehindFourThatSwallow(t *testing.T) {
+// wantFound plays a voter whose last gateway is honest. It gives a ticket only before the close, and with room awaits them for V after it.
+func wantFound(t *testing.T, v vector, faulty []conduct) {
+	t.Helper()
+	closes := max(v.Closes, v.Due) - v.Ahead
+	v.play(append(slices.Clone(faulty), closedAt(closes, horizon)))
+	ticketed := slices.ContainsFunc(v.Turns, func(t turn) bool { return t.At < closes && slices.Contains(t.Stubs, len(faulty)) })
+	if e := v.ending(); !ticketed || e.how != "receipt" || e.at >= closes+30_000 {
+		t.Errorf("behind %d, with %d voters and %d ms left: reached in time %v, and %+v", len(faulty), v.Voters, closes, ticketed, e)
+	}
+}
+
+func TestALateVoterReachesAnHonestGatewayBehindManyThatKeepThemWaiting(t *testing.T) {
+	for _, test := range []struct{ left, faulty int }{{3500, 4}, {8000, 11}, {20_000, 4}, {20_000, 11}, {29_000, 11}} {
+		swallowing, mixed := slices.Repeat([]conduct{swallows}, test.faulty), slices.Repeat([]conduct{feigns, swallows, hung, teases}, 3)[:test.faulty]
+		// The second could have been closed early, and was not.
+		for _, v := range []vector{{Closes: test.left}, {Closes: -far, Due: test.left}} {
+			wantFound(t, v, swallowing)
+			wantFound(t, v, mixed)
+			wantFound(t, v, slices.Repeat([]conduct{feigns}, test.faulty))
+			v.Voters = 5000
+			wantFound(t, v, swallowing)
+		}
+	}
+}
+
+// To the voter they are a real crowd's gateways, which could not bear it if each voter tried them all.
+func TestBugALateVoterOfALargePollDoesNotGetPastFourThatFeignACrowd(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
-	const honest = 4
-	v := vector{Closes: 20_000, Voters: 100}
-	v.play(append(slices.Repeat([]conduct{swallows}, honest), closedAt(v.Closes, horizon)))
-	if !slices.ContainsFunc(v.Turns, func(t turn) bool { return t.At < v.Closes && slices.Contains(t.Stubs, honest) }) {
-		t.Error("the honest gateway does not hear of the voter before the close, so it neither awaits them nor warns")
+	wantFound(t, vector{Closes: 20_000, Voters: 5000}, slices.Repeat([]conduct{feigns}, 4))
+}
+
+func TestAVoterWhoseClockIsSlowHurriesByTheGateways(t *testing.T) {
+	for _, fault := range []conduct{hung, swallows} {
+		wantFound(t, vector{Closes: far, Ahead: far - 10_000}, slices.Repeat([]conduct{fault}, 5))
+	}
+}
+
+func TestAGatewayThatLiesAboutTheTimeKeepsAVoterFromNoOther(t *testing.T) {
+	if got := reached(vector{Closes: 20_000, Ahead: far}, swallows, 8); len(got) != 8 || got[7] >= 20_000 {
+		t.Errorf("gateways are reached at %v", got)
 	}
 }
 

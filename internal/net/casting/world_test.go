@@ -1,6 +1,7 @@
 package casting
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -119,6 +120,8 @@ type vector struct {
 	Order     []int  `json:"order"`
 	Own       []int  `json:"own,omitempty"`
 	Closes    int    `json:"closes"`
+	Due       int    `json:"due,omitempty"`
+	Ahead     int    `json:"ahead,omitempty"`
 	Voters    int    `json:"voters,omitempty"`
 	RoundTrip int    `json:"roundTrip,omitempty"`
 	Upload    int    `json:"upload,omitempty"`
@@ -157,6 +160,7 @@ func (v *vector) play(conducts []conduct) {
 	}
 	policy := New(Config{
 		Order: v.Order, Own: v.Own, Closes: at(v.Closes), Voters: v.Voters, Draw: v.Draw,
+		Due: at(cmp.Or(v.Due, v.Closes)), Ahead: time.Duration(v.Ahead) * time.Millisecond,
 		RoundTrip: time.Duration(v.RoundTrip) * time.Millisecond, Upload: time.Duration(v.Upload) * time.Millisecond,
 	})
 	var coming []pending

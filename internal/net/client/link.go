@@ -29,6 +29,7 @@ type LinkMeter struct {
 	perKB     time.Duration
 	// surePerKB counts from the request. A short body can come with its headers, in no time on any link.
 	surePerKB time.Duration
+	ahead     time.Duration
 }
 
 func (m *LinkMeter) Do(request *http.Request) (*http.Response, error) {
@@ -38,6 +39,7 @@ func (m *LinkMeter) Do(request *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	m.keepLeast(&m.roundTrip, time.Since(sent))
+	m.noteDate(response.Header)
 	body := &timedBody{ReadCloser: response.Body, meter: m, sent: sent, began: time.Now()}
 	if response.StatusCode == http.StatusOK { // refusals are no progress
 		body.flow = flowOf(request.Context())
@@ -52,6 +54,21 @@ func (m *LinkMeter) keepLeast(least *time.Duration, measured time.Duration) {
 	if *least == 0 || measured < *least {
 		*least = max(measured, 1)
 	}
+}
+
+func (m *LinkMeter) noteDate(header http.Header) {
+	if date, err := http.ParseTime(header.Get("Date")); err == nil {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.ahead = max(0, time.Until(date))
+	}
+}
+
+// Ahead returns how far the clock of the last gateway that answered was ahead of this computer's, at least. It is unproved.
+func (m *LinkMeter) Ahead() time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.ahead
 }
 
 type linkEstimate struct{ RoundTrip, Upload time.Duration }

@@ -3,6 +3,7 @@ package client
 import (
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,4 +37,24 @@ func TestTheLinkIsMeasuredByItsBestAnswers(t *testing.T) {
 			t.Errorf("got %+v, want %+v", got, want)
 		}
 	})
+}
+
+func TestTheLinkGoesByTheLastGatewaysDate(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ahead, _ := time.ParseDuration(r.URL.RawQuery)
+		w.Header().Set("Date", time.Now().Add(ahead).UTC().Format(http.TimeFormat))
+	}))
+	defer server.Close()
+	meter := &LinkMeter{client: server.Client()}
+	for _, ahead := range []time.Duration{time.Hour, -time.Hour} {
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL+"?"+ahead.String(), nil)
+		response, err := meter.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		response.Body.Close()
+		if got := meter.Ahead(); got.Round(time.Hour) != max(0, ahead) {
+			t.Errorf("a date that is %v ahead is taken for %v", ahead, got)
+		}
+	}
 }

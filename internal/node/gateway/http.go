@@ -74,6 +74,7 @@ func (l *limits) crossOrigin(allowance *limit.Allowance, route limit.Route) http
 	call, preflight := l.charge(allowance, route), l.charge(l.pages, limit.Route{Serve: answerPreflight})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
+		w.Header().Set("Access-Control-Expose-Headers", "Date") // by which a voter whose clock is slow knows a near close
 		// An answer has text of a replica's choosing, which no browser may take for a page or a script.
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Content-Security-Policy", "sandbox; default-src 'none'")

@@ -110,7 +110,7 @@ func (d *delivery) run(ctx context.Context) (*api.Receipt, error) {
 	d.policy = policy.New(policy.Config{
 		Own:    d.route.OwnAmong(d.urls),
 		Order:  policy.Prefer(order, slices.Index(d.urls, d.client.TakeOpener()), voters),
-		Closes: d.route.EarliestClose, Voters: voters,
+		Closes: d.route.EarliestClose, Due: d.route.Close, Ahead: d.client.Link().Ahead(), Voters: voters,
 		RoundTrip: link.RoundTrip, Upload: link.Upload, ThinLink: link.IsThin(), Withheld: d.confirmed != nil,
 		Draw: 1 + rand.IntN(policy.Draws-1),
 	})

@@ -14,7 +14,7 @@ import { Tickets } from "./tickets.js";
  * @typedef {import("./policy.js").Name} Name
  * @typedef {(method: string, request: object) => Promise<any>} Call
  * @typedef {(ask: (call: Call) => Promise<any>, options: {signal?: AbortSignal}) => Promise<any>} Read asks one gateway after another.
- * @typedef {{gateways: string[], own?: string[], stripe: number, leaf: number, spec: import("../../log/rows.js").Message}} Route is as the poll's request has it.
+ * @typedef {{gateways: string[], own?: string[], stripe: number, leaf: number, movedMs?: string, spec: import("../../log/rows.js").Message}} Route is as the poll's request has it.
  * @typedef {{evidence: import("../../log/evidence.js").Evidence, link: import("../gateways.js").Link, listing: import("./listing.js").Listing, read: Read}} Network
  * @typedef {Receipt | "revoked" | "full" | "ended"} Fate is which ballot took a voter's turn, or why theirs never can.
  * @typedef {{fate?: Fate, verdict?: import("./policy.js").Verdict}} Ending
@@ -95,19 +95,21 @@ class Delivery {
     const opener = Number(route.spec.maxVoters) > largePoll ? this.#urls.indexOf(network.link.opener ?? "") : -1;
     const order = preferring(orderOf(parcel.voter.poll, parcel.voter.serial, route.stripe, this.#urls.length), opener);
     const own = order.filter((gateway) => route.own?.includes(this.#urls[gateway]));
-    this.#policy = new Policy(order, { own, draw: newDraw(), closes: this.#closes(), voters: Number(route.spec.maxVoters ?? 0), roundTrip: network.link.roundTrip, upload: network.link.uploadOf(parcel.ballot?.length ?? 0), isWithheld: parcel.isWithheld || !parcel.ballot });
+    const [closes, due] = this.#closes();
+    this.#policy = new Policy(order, { own, draw: newDraw(), closes, due, ahead: network.link.aheadMs, voters: Number(route.spec.maxVoters ?? 0), roundTrip: network.link.roundTrip, upload: network.link.uploadOf(parcel.ballot?.length ?? 0), isWithheld: parcel.isWithheld || !parcel.ballot });
   }
 
-  /** Returns the poll's earliest close on the policy's clock, which may stop while the device sleeps. */
+  /** Returns the poll's earliest close, and the one at which it stood, on the policy's clock, which may stop while the device sleeps. */
   #closes() {
     const { earliestCloseMs, closesMs } = this.#route.spec;
-    return Math.round(performance.now()) + Number(earliestCloseMs ?? closesMs) - Date.now();
+    const zero = Math.round(performance.now()) - Date.now();
+    return [zero + Number(earliestCloseMs ?? closesMs), zero + Number(this.#route.movedMs ?? closesMs)];
   }
 
   /** @type {(signal: AbortSignal, report: Report) => Promise<void>} */
   async #watchPage(signal, report) {
     const { document } = globalThis;
-    document?.addEventListener("visibilitychange", () => document.hidden || report((now) => this.#policy.woke(now, this.#closes())), { signal });
+    document?.addEventListener("visibilitychange", () => document.hidden || report((now) => this.#policy.woke(now, ...this.#closes())), { signal });
   }
 
   /** Returns nothing if it is to be begun again, as when the poll's gateways have changed. The word of one that the keepers have dropped counts for nothing. */

@@ -14,6 +14,8 @@ const [leastWaitMs, longestWaitMs] = [2000, 16_000];
 const quickUploads = 3;
 /** So long before the close, one gateway stops being enough: there may be no time to try another. */
 const nearMs = 30_000;
+/** So long before the close, a voter who is kept waiting has tried every gateway. */
+const sweptByMs = 3000;
 /** Bounds a link's two measures, which a gateway can make worse. */
 const longestDelayMs = 4000;
 /** How many silences it takes to conclude that no answer is coming. */
@@ -55,6 +57,9 @@ export class Policy {
   #delay;
   #silence;
   #nearAt;
+  #dueAt;
+  #ahead;
+  #hasSwept = false;
   #isLarge;
   #isWithheld;
   #draw;
@@ -72,18 +77,20 @@ export class Policy {
 
   /**
    * @param {number[]} order has the poll's gateways as this voter tries them
-   * @param {{closes: number, voters: number, roundTrip: number, upload: number, own?: number[], isWithheld?: boolean, draw?: number}} terms The first two are the poll's earliest close, and the most that it can count.
+   * @param {{closes: number, voters: number, roundTrip: number, upload: number, own?: number[], isWithheld?: boolean, draw?: number, due?: number, ahead?: number}} terms The first two are the poll's earliest close, and the most that it can count.
    * Own has the gateways that its organiser named, which are one witness between them while any is left. Of a ballot that is withheld, only stubs are sent.
    * Draw spreads the waits after broken connections, and the moments at which voters begin to hurry. With 0 neither is.
+   * Due is the close as it stands. Ahead is how far a gateway's clock was ahead of this device's: haste begins by the one, and ends by the other.
    */
-  constructor(order, { closes, voters, roundTrip, upload, own = [], isWithheld = false, draw = 0 }) {
+  constructor(order, { closes, voters, roundTrip, upload, own = [], isWithheld = false, draw = 0, due = closes, ahead = 0 }) {
+    [this.#dueAt, this.#ahead] = [due, ahead];
     this.#draw = draw;
     this.#isWithheld = isWithheld;
     this.#own = own;
     this.#gateways = order.map(() => new Standing());
     this.#delay = 2 * Math.min(roundTrip, longestDelayMs) + Math.min(upload, longestDelayMs);
     this.#silence = repeatAfterMs + this.#delay;
-    this.#nearAt = closes - nearMs;
+    this.#nearAt = closes - nearMs - ahead;
     this.#isLarge = voters > largePoll;
     this.#widening = new Widening(this.#gateways, { order, own, silence: this.#silence, hurryAt: this.#nearAt - drawn(hurrySpreadMs, draw) });
   }
@@ -175,9 +182,10 @@ export class Policy {
    * The page may have been asleep, with its clock stopped and its connections dead. Its gateways may be about to give the voter up.
    * @param {number} now
    * @param {number} closes is the earliest close, by the clock as it is now
+   * @param {number} due is the close as it stands, by the same
    */
-  woke(now, closes) {
-    this.#nearAt = Math.min(this.#nearAt, closes - nearMs);
+  woke(now, closes, due = this.#dueAt) {
+    [this.#nearAt, this.#dueAt] = [Math.min(this.#nearAt, closes - nearMs - this.#ahead), due];
     this.#widening.hurryAt = Math.min(this.#widening.hurryAt, this.#nearAt);
     for (const number of this.#widening.tried) [this.#gateways[number].stub.isOpen, this.#gateways[number].stubAt] = [false, now];
   }
@@ -278,8 +286,10 @@ export class Policy {
    * @param {number} now
    */
   #tryNext(now) {
-    const next = !this.#agreed() && now >= Math.min(this.#widenAt(now), this.#catchUpAt(now)) && this.#widening.next(now);
+    const isSweeping = this.#widening.tried.length > 0 && now >= this.#sweepAt(now);
+    const next = !this.#agreed() && now >= Math.min(this.#widenAt(now), this.#overdueAt(now)) && this.#widening.next(now);
     if (!next) return false;
+    this.#hasSwept ||= isSweeping;
     this.#hear(now);
     [next.stubAt, next.silentAt] = [now, now + this.#silence];
     return true;
@@ -288,7 +298,7 @@ export class Policy {
   /** @param {number} now */
   #wantsGateway(now) {
     const alive = this.#gateways.filter((gateway) => gateway.isAlive(now) && !gateway.isOutOfTouch).length;
-    return alive < (now >= this.#nearAt ? 2 : 1) || (this.#widening.isTimed() && this.#refusals.length === 0) || now >= this.#catchUpAt(now);
+    return alive < (now >= this.#nearAt ? 2 : 1) || (this.#widening.isTimed() && this.#refusals.length === 0) || now >= this.#overdueAt(now);
   }
 
   /** @type {(now: number) => Name[]} */
@@ -338,17 +348,33 @@ export class Policy {
   }
 
   /**
-   * A gateway with room awaits a voter for only 30 s after the close, so one who is catching up must pass those that swallow ballots quickly too.
+   * A gateway with room awaits a voter for only 30 s after the close, so one who is catching up, or has swept, must pass those that swallow ballots quickly too.
    * @param {number} now
    */
   #receiptWait(now) {
     const sentTo = this.#gateways.filter(({ uploads }) => uploads > 0).length;
-    return this.#widening.isCatchingUp() && (sentTo - quickUploads) * longestWaitMs < now - this.#widening.beganAt ? leastWaitMs : this.#wait;
+    if (this.#widening.isCatchingUp() && (sentTo - quickUploads) * longestWaitMs < now - this.#widening.beganAt) return leastWaitMs;
+    const [unsent, left] = [this.#gateways.length - sentTo, this.#dueAt + nearMs - this.#ahead - now];
+    return this.#hasSwept && unsent > 0 ? Math.min(Math.max(Math.floor(left / (2 * unsent)), leastWaitMs), this.#wait) : this.#wait;
   }
 
   /** @param {number} now */
   #catchUpAt(now) {
-    return now < this.#nearAt + nearMs ? this.#widening.catchUpAt(now) : Infinity;
+    return now < this.#nearAt + nearMs + this.#ahead ? this.#widening.catchUpAt(now) : Infinity;
+  }
+
+  /**
+   * A gateway that has never heard of a voter neither awaits them nor warns. But in a large poll a pause may be a crowd's.
+   * @param {number} now
+   */
+  #sweepAt(now) {
+    if (this.#isWithheld || now >= this.#dueAt || (this.#isLarge && !this.#widening.isHeldTwice())) return Infinity;
+    return this.#widening.sweepAt(this.#dueAt - this.#ahead - sweptByMs, this.#widening.beganAt + leastWaitMs + this.#delay, this.#delay);
+  }
+
+  /** @param {number} now */
+  #overdueAt(now) {
+    return Math.min(this.#catchUpAt(now), this.#sweepAt(now));
   }
 
   /** @type {(now: number) => Step | undefined} */
@@ -390,6 +416,6 @@ export class Policy {
   /** @param {number} now */
   #wake(now) {
     const ofGateways = this.#gateways.flatMap((gateway) => [gateway.silentAt, this.#widening.stubDue(gateway)]);
-    return sooner(now, this.#moveAt, this.#nearAt, this.#widening.hurryAt, this.#widenAt(now), this.#catchUpAt(now), this.#hopeEnds(), this.#awaitedUntil(), ...ofGateways);
+    return sooner(now, this.#moveAt, this.#nearAt, this.#widening.hurryAt, this.#widenAt(now), this.#catchUpAt(now), this.#sweepAt(now), this.#hopeEnds(), this.#awaitedUntil(), ...ofGateways);
   }
 }

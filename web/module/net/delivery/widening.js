@@ -67,6 +67,20 @@ export class Widening {
     return this.isCatchingUp() && this.#untried.length > 0 ? Math.max(this.#triedAt + catchUpGapMs, this.#pacedAt + this.#spacing(now)) : Infinity;
   }
 
+  /**
+   * Returns when a voter who is kept waiting tries one more gateway, so as to have tried them all by some time.
+   * @type {(by: number, notBefore: number, delay: number) => number}
+   */
+  sweepAt(by, notBefore, delay) {
+    const [gap, left] = [catchUpGapMs + delay, this.#untried.length];
+    return left > 0 ? Math.max(by - left * gap, this.#triedAt + gap, notBefore) : Infinity;
+  }
+
+  /** Whether two gateways hold the ballot. They hold only as many as they can soon store, however large a crowd is. */
+  isHeldTwice() {
+    return this.#count(({ upload }) => upload.isOpen && upload.isHeld) >= freePlaces;
+  }
+
   /** Whether the timer alone says when one more gateway is tried. */
   isTimed() {
     return !this.#isHurried && this.#count(({ isOut, hasFailed }) => !isOut && !hasFailed) >= freePlaces;
