@@ -25,7 +25,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A lying box beside a dead one has live members named](lying-box-shows-false-service.md)
 - [Four waits at gateways and boxes](waits-at-gateways-and-boxes.md)
 - [The timer kept an early voter from gateways that 3.1 reached](timer-kept-voters-from-gateways.md)
-- [A voter whose clock was slow waited at hung gateways until the close had passed](slow-clock-waits-at-hung-gateways.md)
 - [A member that starts beside a silent replica gives no share for 5 s](member-starts-beside-a-silent-replica.md)
 - [Full disks and dead boxes hide results and receipts](full-disks-and-dead-boxes-hide-results.md)
 - [Two parties that were replaced in turn left a poll that could not be counted](replaced-parties-fail-an-open-poll.md)
@@ -33,7 +32,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Settings that an open wide poll forbids are reported as unsettled](refused-settings-called-unsettled.md)
 - [A gateway that is partly cut off or slow has a sound one named](faulty-gateway-has-a-sound-one-named.md)
 - [Each short motion waits for a gateway that is long dead](motion-waits-for-a-long-dead-gateway.md)
-- [One stranger's calls for missing blobs make every download wait](missing-blobs-fill-the-download-lane.md)
 - [A replica waited 3 s at its gate for a peer that had just failed](gate-waits-for-a-failed-peer.md)
 - [With two of seven parties lost, neither can be replaced](two-lost-parties-cannot-be-replaced.md)
 - [A summary of members by address is taken for a second roll](summary-sheet-taken-for-a-roll.md)
@@ -162,6 +160,8 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A contest past its retention lost the others' voters, with no warning](outlived-contest-lost-voters.md)
 - [Nearly full boxes never freed expired ballots](full-boxes-keep-expired-ballots.md)
 - [New polls, a restart or a handover silenced an operator whose disk was slow](keyring-syncs-silence-an-operator.md)
+- [A voter whose clock was slow waited at hung gateways until the close had passed](slow-clock-waits-at-hung-gateways.md)
+- [One stranger's calls for missing blobs make every download wait](missing-blobs-fill-the-download-lane.md)
 - [A page's stubs waited in line behind its own look-ups](stubs-waited-behind-look-ups.md)
 - [Two timely voters could be refused after the close with no warning](refused-after-the-close-unwarned.md)
 - [A vote that was run again gave half of a ballot another change code](rerun-drew-another-change-code.md)

@@ -12,15 +12,11 @@ import (
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
-func TestBugAStrangersMissingBlobsMakeEveryDownloadWait(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestAStrangersMissingBlobsMakeNoOtherDownloadWait(t *testing.T) {
 	bubble.Run(t, bubble.Config{Replicas: 3, RoundTrip: 20 * time.Millisecond}, func(t *testing.T, n *bubble.Network) {
 		ended, open := n.Request(n.Spec(10*time.Second)), n.Request(n.Spec(time.Hour))
 		must(ended.Vote(0, voting.Answer{1}))

@@ -16,10 +16,18 @@ type Lane struct {
 	width   int
 	free    int // below zero while more are inside than it now has room for
 	waiting turns
+	// held counts each group's places, in a lane that keeps some spare.
+	held map[any]int
 }
 
 // NewLane returns a lane for so many requests at once.
 func NewLane(width int) *Lane { return &Lane{width: width, free: width} }
+
+// NewSparingLane is for work that a caller can make slow, for which turns are not enough. No caller gets a place while
+// they hold as many as are free. So one alone has the number given, all together twice that, and a few never keep out another.
+func NewSparingLane(each int) *Lane {
+	return &Lane{width: 2 * each, free: 2 * each, held: map[any]int{}}
+}
 
 // Resize changes how many requests may be in the lane at once.
 func (l *Lane) Resize(width int) {
@@ -33,7 +41,11 @@ func (l *Lane) Resize(width int) {
 // There allowances take turns, and so do the callers of each. Unless it fails, leave must be called.
 func (l *Lane) Enter(ctx context.Context) (leave func(), err error) {
 	t := cmp.Or(ticketOf(ctx), new(ticket))
-	return l.leave, l.enter(ctx, t.allowance, t.caller)
+	var group, member any = t.allowance, t.caller
+	if l.held != nil {
+		group, member = member, group
+	}
+	return func() { l.leave(group) }, l.enter(ctx, group, member)
 }
 
 // InTurn runs work in the lane of ctx's request, if it has one. It refuses instead if the
@@ -49,7 +61,7 @@ func InTurn[T any](ctx context.Context, work func() (T, error)) (none T, err err
 	if err := t.allowance.Lane.enter(ctx, t.caller, t.path); err != nil {
 		return none, err
 	}
-	defer t.allowance.Lane.leave()
+	defer t.allowance.Lane.leave(t.caller)
 	if err := t.take(0); err != nil {
 		return none, err
 	}
@@ -71,7 +83,7 @@ func (l *Lane) enter(ctx context.Context, group, member any) error {
 	waited := l.waiting.remove(group, member, called)
 	l.mu.Unlock()
 	if !waited {
-		l.leave() // its turn came at the same moment
+		l.leave(group) // its turn came at the same moment
 	}
 	return ctx.Err()
 }
@@ -80,8 +92,8 @@ func (l *Lane) enter(ctx context.Context, group, member any) error {
 func (l *Lane) join(group, member any) chan struct{} {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.free > 0 {
-		l.free--
+	if l.hasPlaceFor(group) {
+		l.count(group, 1)
 		return nil
 	}
 	called := make(chan struct{})
@@ -89,15 +101,35 @@ func (l *Lane) join(group, member any) chan struct{} {
 	return called
 }
 
-func (l *Lane) leave() {
+func (l *Lane) leave(group any) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.free++
+	l.count(group, -1)
 	l.callNext()
 }
 
+func (l *Lane) hasPlaceFor(group any) bool { return l.free > l.held[group] }
+
+// count gives a group a place, or with -1 takes it back.
+func (l *Lane) count(group any, change int) {
+	if l.free -= change; l.held == nil {
+		return
+	}
+	if l.held[group] += change; l.held[group] == 0 {
+		delete(l.held, group)
+	}
+}
+
+// callNext passes over only groups that are inside, and so over few.
 func (l *Lane) callNext() {
-	for ; l.free > 0 && l.waiting.order.Len() > 0; l.free-- {
-		close(l.waiting.pop().(chan struct{}))
+	for next := l.waiting.order.Front(); next != nil && l.free > 0; {
+		if group := next.Value.(*turns).key; l.hasPlaceFor(group) {
+			l.waiting.order.MoveToFront(next)
+			l.count(group, 1)
+			close(l.waiting.pop().(chan struct{}))
+			next = l.waiting.order.Front()
+		} else {
+			next = next.Next()
+		}
 	}
 }

@@ -88,3 +88,31 @@ func TestAllowancesTakeTurnsInALaneThatTheyShare(t *testing.T) {
 		}
 	})
 }
+
+func TestAFewCallersCannotFillASparingLane(t *testing.T) {
+	const each = 8
+	lane := NewSparingLane(each)
+	var waiting []chan struct{}
+	for _, greedy := range []string{"a", "b", "c"} {
+		for range 100 {
+			if called := lane.join(greedy, nil); called != nil {
+				waiting = append(waiting, called)
+			}
+		}
+	}
+	if lane.held["a"] != each || lane.join("honest", nil) != nil {
+		t.Fatalf("the places are held as %v", lane.held)
+	}
+	for len(lane.held) > 0 {
+		for caller := range lane.held {
+			lane.leave(caller)
+			break
+		}
+	}
+	if lane.free != 2*each || lane.waiting.order.Len() > 0 {
+		t.Fatalf("%d places are free, and %d callers still wait", lane.free, lane.waiting.order.Len())
+	}
+	for _, called := range waiting {
+		<-called
+	}
+}

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// costlyCalls is how many of those may be at the replicas at once, of calls and of downloads.
+	// costlyCalls is how many of those one caller may have at the keepers at once, of calls and of downloads.
 	costlyCalls = 64
 	mib         = 1 << 20
 
@@ -69,8 +69,8 @@ func newLimits(config Config) *limits {
 		knocks: &limit.Allowance{Name: "knocks at this gateway", Memory: whole(128 * mib)},
 		// A page's files cost nothing to make, and a carrier's phones all ask from one address.
 		pages:     &limit.Allowance{Name: "this gateway's pages", Memory: whole(128 * mib)},
-		calls:     &limit.Allowance{Name: "calls to this gateway", Memory: forCalls, Rate: rate(1), Queue: queue, Lane: limit.NewLane(costlyCalls)},
-		downloads: &limit.Allowance{Name: "downloads from this gateway", Memory: forCalls, Rate: rate(1), Waste: rate(0.25), Queue: queue, Lane: limit.NewLane(costlyCalls)},
+		calls:     &limit.Allowance{Name: "calls to this gateway", Memory: forCalls, Rate: rate(1), Queue: queue, Lane: limit.NewSparingLane(costlyCalls)},
+		downloads: &limit.Allowance{Name: "downloads from this gateway", Memory: forCalls, Rate: rate(1), Waste: rate(0.25), Queue: queue, Lane: limit.NewSparingLane(costlyCalls)},
 		polls:     &limit.Allowance{Name: "calls to this gateway", Memory: forCalls, Queue: queue},
 		watches:   &limit.Allowance{Name: "watches at this gateway", Memory: whole(watchMemory), Rate: rate(1), Queue: queue},
 		// A whole meeting asks from one address, and costs no replica anything. The memory is full at half of the public's connections.
