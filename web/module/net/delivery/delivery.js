@@ -99,7 +99,10 @@ class Delivery {
     this.#policy = new Policy(order, { own, draw: newDraw(), closes, due, ahead: network.link.aheadMs, voters: Number(route.spec.maxVoters ?? 0), roundTrip: network.link.roundTrip, upload: network.link.uploadOf(parcel.ballot?.length ?? 0), isWithheld: parcel.isWithheld || !parcel.ballot });
   }
 
-  /** Returns the poll's earliest close, and the one at which it stood, on the policy's clock, which may stop while the device sleeps. */
+  /**
+   * Returns the poll's earliest close, and the one at which it stood, on the policy's clock, which may stop while the device sleeps.
+   * @returns {[number, number]}
+   */
   #closes() {
     const { earliestCloseMs, closesMs } = this.#route.spec;
     const zero = Math.round(performance.now()) - Date.now();

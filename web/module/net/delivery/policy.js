@@ -57,8 +57,8 @@ export class Policy {
   #delay;
   #silence;
   #nearAt;
-  #dueAt;
-  #ahead;
+  #dueAt = 0;
+  #ahead = 0;
   #hasSwept = false;
   #isLarge;
   #isWithheld;
