@@ -705,7 +705,9 @@ type Roll struct {
 	// Their voters had not voted, and may have been moved out.
 	EndedLinks uint32 `protobuf:"varint,400,opt,name=ended_links,json=endedLinks,proto3" json:"ended_links,omitempty"`
 	// Likewise: how many of the electorate have not been moved out, if its last SetElectorate says.
-	VotersLeft    uint32 `protobuf:"varint,401,opt,name=voters_left,json=votersLeft,proto3" json:"voters_left,omitempty"`
+	VotersLeft uint32 `protobuf:"varint,401,opt,name=voters_left,json=votersLeft,proto3" json:"voters_left,omitempty"`
+	// Likewise: what its request's nonce has in common with the others of its election, if it names one.
+	Election      uint32 `protobuf:"varint,402,opt,name=election,proto3" json:"election,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -785,6 +787,13 @@ func (x *Roll) GetEndedLinks() uint32 {
 func (x *Roll) GetVotersLeft() uint32 {
 	if x != nil {
 		return x.VotersLeft
+	}
+	return 0
+}
+
+func (x *Roll) GetElection() uint32 {
+	if x != nil {
+		return x.Election
 	}
 	return 0
 }
@@ -6190,7 +6199,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"overWeight\x12(\n" +
 	"\x0fgateways_served\x18\xae\x02 \x01(\rR\x0egatewaysServed\x12 \n" +
 	"\vvoters_left\x18\x90\x03 \x01(\rR\n" +
-	"votersLeft\"\xed\x01\n" +
+	"votersLeft\"\x8a\x02\n" +
 	"\x04Roll\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x18\n" +
 	"\arevoked\x18\x02 \x01(\rR\arevoked\x12\x1a\n" +
@@ -6202,7 +6211,8 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\vended_links\x18\x90\x03 \x01(\rR\n" +
 	"endedLinks\x12 \n" +
 	"\vvoters_left\x18\x91\x03 \x01(\rR\n" +
-	"votersLeft\"G\n" +
+	"votersLeft\x12\x1b\n" +
+	"\belection\x18\x92\x03 \x01(\rR\belection\"G\n" +
 	"\aGateway\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x18\n" +

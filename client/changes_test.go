@@ -204,18 +204,13 @@ func TestALinkInAnotherGroupCountsInNoSecondConstituency(t *testing.T) {
 	})
 }
 
-func TestBugALinkThatIsReplacedAfterOneConstituencyHasClosedVotesInAnother(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestALinkThatIsReplacedAfterOneConstituencyHasClosedVotesInNoOther(t *testing.T) {
 	inUnion(t, make([]uint64, 4), func(t *testing.T, u *union) {
 		u.elect(seat("North"), seat("South"))
 		u.vote(u.north, 0)
 		u.weightCast(u.north)
 		must(0, u.roll.Replace(u.Context(), 0))
-		if u.voteAs("South", u.south, 0) == nil {
-			t.Error("the member has voted in both constituencies")
-		}
+		u.want("Revoked", u.voteAs("South", u.south, 0))
 	})
 }
 

@@ -38,9 +38,15 @@ Once a poll has logged 256 more refusals than it has voters, such a voter hears 
 
 **Test.** `TestNobodyVotesInTwoConstituencies`, `TestARefusalOutlastsTheOtherContestButALaterMoveDoesNot`, `TestALinkInAnotherGroupCountsInNoSecondConstituency`
 
-## Still open
+## A link that is replaced after a close
 
-A link that is replaced after the first constituency has closed is exempt. `move` refuses that while the rest of the election is open, but `replace` cannot, and a restarted program then gives the link in any group.
-To the ledger this is just a move between two elections, since it does not know which contests make one. Taking contests of one revision and close for an election would refuse rightful moves between lone contests.
+Such a link was exempt. `move` refuses that while the rest of the election is open, but `replace` cannot, and a restarted program then gave the link in any group.
+To the ledger this was just a move between two elections, since it did not know which contests make one. Taking contests of one revision and close for an election would refuse rightful moves between lone contests.
 
-`TestBugALinkThatIsReplacedAfterOneConstituencyHasClosedVotesInAnother` is expected to fail.
+**Fix.** A contest's request has three bytes of its election's nonce in [its own](only-a-file-knew-a-payment.md). Between two contests that share them, no link is exempt.
+
+**Cost.** Two elections of one roll that are open together pass for one once in 16 million times. A member who is moved between them is then refused.
+
+**Left.** An election that version 4.0 launched has no such mark, and one from before edition 6 has no rule at all. Only `election audit` finds a second vote there.
+
+**Test.** `TestNoNewLinkIsExemptWithinOneElection`, `TestALinkThatIsReplacedAfterOneConstituencyHasClosedVotesInNoOther`

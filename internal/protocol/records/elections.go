@@ -3,6 +3,7 @@ package records
 import (
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -69,4 +70,21 @@ func checkElection(spec *api.JobSpec, details *api.Details) error {
 		return invalid("the poll does not have the title and the electorate of contest %d of its election", details.Contest+1)
 	}
 	return nil
+}
+
+// electionMarkSize is how much of an election's nonce goes into a [ContestNote].
+const electionMarkSize = 3
+
+// ContestNote is for the [NamingNonce] of a contest's request. It outlasts the details, and is all that the ledger knows of an election.
+func ContestNote(election *api.Election, place int) []byte {
+	return append(slices.Clone(election.Nonce[:electionMarkSize]), byte(place))
+}
+
+// ElectionIn returns a number that the contests of one election share, from the nonce of a request. It is 0 if that has no note.
+func ElectionIn(nonce []byte) uint32 {
+	note := NoteIn(nonce)
+	if note == nil {
+		return 0
+	}
+	return binary.BigEndian.Uint32(append([]byte{1}, note[:electionMarkSize]...))
 }

@@ -4,8 +4,9 @@ package rules
 // takes no first ballot from a pass that is shut out of another contest in which its number has voted, if the two were open
 // together. Each of a voter's passes then admits them to all that they have voted in, so the last explains every vote.
 //
-// A pass that was made after that other contest's end is exempt, since members may move between elections. An older one
-// stays refused, as its proof says. So a sealed contest's voters are kept for as long as one that it overlapped takes rows.
+// A pass that was made after that other contest's end is exempt, since members may move between elections, unless both
+// requests name one election. An older one stays refused, as its proof says.
+// So a sealed contest's voters are kept for as long as one that it overlapped takes rows.
 
 import (
 	"cmp"
@@ -42,14 +43,15 @@ func (s *State) hasVotedElsewhere(j *openJob, row *api.Row) bool {
 		return false
 	}
 	r := j.roll
-	bars := func(limits []*api.Electorate_Limit, endedMs int64, lastRevision uint64) bool {
-		return j.record.Requested.TimeMs <= endedMs && r.raisedAt[row.Serial] <= lastRevision && !records.MeetsLimits(limits, r.record.Breakdowns, row.Cell)
+	bars := func(limits []*api.Electorate_Limit, endedMs int64, lastRevision uint64, election uint32) bool {
+		isExempt := r.raisedAt[row.Serial] > lastRevision && (election == 0 || election != j.record.Roll.Election)
+		return j.record.Requested.TimeMs <= endedMs && !isExempt && !records.MeetsLimits(limits, r.record.Breakdowns, row.Cell)
 	}
 	return slices.ContainsFunc(r.jobs, func(other *openJob) bool {
 		its := other.record
-		return its.Spec().Electorate != nil && other.turns.Has(row.Serial, 0) && bars(its.Spec().Electorate.Limits, its.ClosesMs(), its.Roll.Revision)
+		return its.Spec().Electorate != nil && other.turns.Has(row.Serial, 0) && bars(its.Spec().Electorate.Limits, its.ClosesMs(), its.Roll.Revision, its.Roll.Election)
 	}) || slices.ContainsFunc(r.sealed, func(c *sealedContest) bool {
-		return c.voters.Has(row.Serial, 0) && bars(c.record.Limits, c.record.EndedMs, c.record.RollRevision)
+		return c.voters.Has(row.Serial, 0) && bars(c.record.Limits, c.record.EndedMs, c.record.RollRevision, c.record.Election)
 	})
 }
 
@@ -61,7 +63,7 @@ func (s *State) keepVoters(j *openJob) {
 	}
 	c := &sealedContest{voters: j.turns, record: &rulespb.SealedContest{
 		Job: record.Id, Roll: record.RollID(), Limits: record.Spec().Electorate.Limits,
-		EndedMs: min(record.ClosesMs(), s.step.now), RollRevision: record.Roll.Revision,
+		EndedMs: min(record.ClosesMs(), s.step.now), RollRevision: record.Roll.Revision, Election: record.Roll.Election,
 	}}
 	j.roll.sealed = append(j.roll.sealed, c)
 	s.changed.markSealedContest(record.Id, c)

@@ -1,6 +1,7 @@
 package rules_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -147,6 +148,28 @@ func TestAContestLosesOnlyAsManyVotersAsLinksWereEndedForIt(t *testing.T) {
 	for _, job := range []*api.Job{w.disk.job(id), w.disk.job(cancelled)} {
 		if roll := job.Final.Roll; roll.EndedLinks+roll.VotersLeft != 0 {
 			t.Errorf("the end of poll %d has fields that version 4.0 faults: %v", job.Id, roll)
+		}
+	}
+}
+
+func TestNoNewLinkIsExemptWithinOneElection(t *testing.T) {
+	for _, gateways := range [][]string{nil, {"a", "b"}} { // with which the first is sealed
+		w := worldOfSixth(t)
+		seat := func(election string, later time.Duration, region uint32) uint64 {
+			spec := w.contest()
+			spec.Electorate.Limits, spec.ClosesMs = []*api.Electorate_Limit{{Groups: []uint32{region}}}, spec.ClosesMs+later.Milliseconds()
+			id := w.must(named(fmt.Sprint(region), election, w.request("alice", spec))).Job
+			w.makeKey(id)
+			return id
+		}
+		inNorth, inSouth, inEast := seat("2027", 0, north), seat("2027", time.Minute, south), seat("another", time.Minute, east)
+		w.expectVerdicts(w.bundle("a", rowIn(inNorth, 1, north), rowIn(inNorth, 2, north)), "", "")
+		w.passTo(inNorth, time.Second, gateways...)
+		w.must(w.changeRoll("alice", raising(1, 0, 1, 1)))
+		w.expectVerdicts(w.bundle("a", ofGeneration(1, rowIn(inSouth, 1, south)), ofGeneration(1, rowIn(inEast, 1, east))), "Revoked", "")
+		w.passTo(inSouth, time.Second, "a", "b")
+		for _, event := range w.log {
+			w.require(event.GetFinal().GetRoll().GetElection() == 0, "a milestone has a field that version 4.0 would fault")
 		}
 	}
 }

@@ -82,9 +82,9 @@ func endedLinksAfter(record *api.Job, change *api.ChangeRoll) uint32 {
 // which must have no field that version 4.0 would fault.
 func takeVotersLeft(record *api.Job) uint32 {
 	left := record.Roll.GetVotersLeft()
-	if left > 0 || record.Roll.GetEndedLinks() > 0 {
+	if left > 0 || record.Roll.GetEndedLinks() > 0 || record.Roll.GetElection() != 0 {
 		record.Roll = proto.CloneOf(record.Roll)
-		record.Roll.VotersLeft, record.Roll.EndedLinks = 0, 0
+		record.Roll.VotersLeft, record.Roll.EndedLinks, record.Roll.Election = 0, 0, 0
 	}
 	return left
 }

@@ -273,6 +273,7 @@ func (s *State) changeRoll(r *roll, change *api.ChangeRoll, prepaid uint32) (lea
 		if s.step.now < j.record.ClosesMs() {
 			summary := r.summary(stillVacant(j.record, refilled))
 			summary.EndedLinks, summary.VotersLeft = endedLinksAfter(j.record, change), j.record.Roll.GetVotersLeft()
+			summary.Election = j.record.Roll.GetElection()
 			j.record = s.copyJob(j.record)
 			j.record.Roll, summary.Electorate = summary, j.record.Roll.GetElectorate()
 			s.changed.markJob(j, parts{turnoutOnly: s.isOfFourth(j)})

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 
-	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -12,8 +11,5 @@ import (
 // Only the number of a poll that got no key, which is otherwise zero, gives it another.
 func nonceOf(r Request, keyless uint64) records.Nonce {
 	name := sha256.Sum256(fmt.Appendf(nil, "quorumglass/v4/contest\n%x\n%d\n%d", r.Spec.DetailsHash, r.Spec.Roll, keyless))
-	return records.NamingNonce(name[:], noteOf(r.Details.Election, int(r.Details.Contest)))
+	return records.NamingNonce(name[:], records.ContestNote(r.Details.Election, int(r.Details.Contest)))
 }
-
-// noteOf tells a contest's requests from those of a like election.
-func noteOf(message *api.Election, place int) []byte { return append(message.Nonce[:3:3], byte(place)) }

@@ -1088,7 +1088,9 @@ type SealedContest struct {
 	EndedMs      int64  `protobuf:"varint,4,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
 	RollRevision uint64 `protobuf:"varint,5,opt,name=roll_revision,json=rollRevision,proto3" json:"roll_revision,omitempty"`
 	// Each page of first turns that has one: its number in four bytes, and then its bits.
-	Voters        []byte `protobuf:"bytes,6,opt,name=voters,proto3" json:"voters,omitempty"`
+	Voters []byte `protobuf:"bytes,6,opt,name=voters,proto3" json:"voters,omitempty"`
+	// As its Roll had it.
+	Election      uint32 `protobuf:"varint,7,opt,name=election,proto3" json:"election,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1163,6 +1165,13 @@ func (x *SealedContest) GetVoters() []byte {
 		return x.Voters
 	}
 	return nil
+}
+
+func (x *SealedContest) GetElection() uint32 {
+	if x != nil {
+		return x.Election
+	}
+	return 0
 }
 
 // Draw gives jobs their randomness. Checked: each beacon. A job that awaits none
@@ -2510,14 +2519,15 @@ const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\x02 \x01(\x03R\texpiresMs\x12\x12\n" +
-	"\x04keys\x18\x03 \x03(\fR\x04keys\"\xc7\x01\n" +
+	"\x04keys\x18\x03 \x03(\fR\x04keys\"\xe3\x01\n" +
 	"\rSealedContest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04roll\x18\x02 \x01(\x04R\x04roll\x128\n" +
 	"\x06limits\x18\x03 \x03(\v2 .quorumglass.v1.Electorate.LimitR\x06limits\x12\x19\n" +
 	"\bended_ms\x18\x04 \x01(\x03R\aendedMs\x12#\n" +
 	"\rroll_revision\x18\x05 \x01(\x04R\frollRevision\x12\x16\n" +
-	"\x06voters\x18\x06 \x01(\fR\x06voters\"\x8d\x01\n" +
+	"\x06voters\x18\x06 \x01(\fR\x06voters\x12\x1a\n" +
+	"\belection\x18\a \x01(\rR\belection\"\x8d\x01\n" +
 	"\x04Draw\x12:\n" +
 	"\aentries\x18\x01 \x03(\v2 .quorumglass.rules.v1.Draw.EntryR\aentries\x1aI\n" +
 	"\x05Entry\x12\x10\n" +
