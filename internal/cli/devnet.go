@@ -51,7 +51,7 @@ This one machine is every party and holds every key, so it could read any ballot
 			}
 			defer network.Stop()
 			if err := network.Start(cmd.Context()); err != nil {
-				return err
+				return fmt.Errorf("%w; the nodes' logs are in %s", err, network.Dir)
 			}
 			describeDevnet(cmd.OutOrStdout(), network)
 			<-cmd.Context().Done()

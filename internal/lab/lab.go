@@ -10,6 +10,7 @@ package lab
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
@@ -83,7 +84,7 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (err error)
 	}
 	s.Progress("starting %d nodes in %s", len(s.local), s.network.Dir)
 	if err := s.network.Start(ctx); err != nil {
-		return err
+		return fmt.Errorf("%w; --keep keeps the nodes' logs", err)
 	}
 	p, err := newPlayer(s, 0, 1)
 	if err != nil {

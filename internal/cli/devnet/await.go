@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/boxclient"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
@@ -41,20 +43,20 @@ func (n *Network) AwaitLedger(ctx context.Context, operators int) error {
 func (n *Network) AwaitEdition(ctx context.Context, edition uint32) error {
 	ledger := ledgerclient.New(n.Genesis, ledgerclient.Options{})
 	defer ledger.Close()
-	left := n.Operators // one try is too short to ask about thousands, so the next goes on from where it stopped
-	return n.await(ctx, func(ctx context.Context) error {
-		for ; len(left) > 0; left = left[1:] {
-			node := left[0]
-			answer, err := ledger.GetOperator(ctx, &api.GetOperatorRequest{Identity: node.Identity})
-			if err != nil {
+	waits, ctx := errgroup.WithContext(ctx)
+	waits.SetLimit(64) // each question takes a round trip, and there may be thousands
+	for _, node := range n.Operators {
+		waits.Go(func() error {
+			return n.await(ctx, func(ctx context.Context) error {
+				answer, err := ledger.GetOperator(ctx, &api.GetOperatorRequest{Identity: node.Identity})
+				if err == nil && answer.GetOperator().GetEdition() < edition {
+					return fmt.Errorf("%s has not said that it runs edition %d", node.Name, edition)
+				}
 				return err
-			}
-			if answer.GetOperator().GetEdition() < edition {
-				return fmt.Errorf("%s has not said that it runs edition %d", node.Name, edition)
-			}
-		}
-		return nil
-	})
+			})
+		})
+	}
+	return waits.Wait()
 }
 
 func (n *Network) awaitBoxes(ctx context.Context) error {
@@ -107,7 +109,7 @@ func (n *Network) await(ctx context.Context, ready func(context.Context) error) 
 		}
 		select {
 		case <-ctx.Done():
-			return fmt.Errorf("the network did not come up: %w; its logs are in %s", err, n.Dir)
+			return fmt.Errorf("the network did not come up: %w", err)
 		case <-time.After(pollInterval):
 		}
 	}
