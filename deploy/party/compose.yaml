@@ -25,7 +25,7 @@ services:
     {{- template "node" .}}
     command: [ledger, --config, ledger.conf]
     restart: unless-stopped
-    mem_limit: 4g
+    mem_limit: 8g
     volumes:
       - ./ledger:/party/ledger
       - ./ledger.conf:/party/ledger.conf:ro
@@ -53,8 +53,8 @@ services:
     # "on-failure" would leave it stopped after a reboot. So stop it yourself once it has left the network.
     restart: unless-stopped
     # Swap would keep keys after their erasure.
-    mem_limit: 1g
-    memswap_limit: 1g
+    mem_limit: 2g
+    memswap_limit: 2g
     environment:
       GOMAXPROCS: "1"
       GOMEMLIMIT: 768MiB

@@ -780,6 +780,8 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Deleting a roll could crash the console](deleting-a-roll-crashed-the-console.md)
 - [A sender that hung up could crash a box](hang-up-crashed-a-box.md)
 - [A box checked spare shares after a member had hung up](spare-checked-after-a-hang-up.md)
+- [The lab could not start many hundreds of operators on far links](lab-starts-operators-one-by-one.md)
+- [Nodes could outgrow the memory that their units allow](nodes-outgrow-their-units.md)
 
 ## Reviews of the fixes
 

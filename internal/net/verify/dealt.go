@@ -29,17 +29,16 @@ func (v *Verifier) DealtSlices(ctx context.Context, job *api.Job, member int, pa
 
 func (v *Verifier) splitDealings(ctx context.Context, job *api.Job, jobContext *bfv.Job) ([]dealt, int, error) {
 	params := jobContext.Params()
-	whole, err := v.readDealings(ctx, job)
-	if err != nil {
-		return nil, 0, err
-	}
-	dealings := make([]dealt, len(whole))
-	for i, dealing := range whole {
-		parts, err := params.SplitDealing(dealing)
-		if err != nil {
-			return nil, 0, err
+	var dealings []dealt
+	err := v.withDealings(ctx, job, params, func(whole [][]byte) error {
+		for _, dealing := range whole {
+			parts, err := params.SplitDealing(dealing)
+			if err != nil {
+				return err
+			}
+			dealings = append(dealings, dealt{slices: parts.Slices, hashes: records.SliceHashes(parts.Slices)})
 		}
-		dealings[i] = dealt{slices: parts.Slices, hashes: records.SliceHashes(parts.Slices)}
-	}
-	return dealings, len(dealings) * params.MaxDealingSize(), nil
+		return nil
+	})
+	return dealings, len(dealings) * params.MaxDealingSize(), err
 }

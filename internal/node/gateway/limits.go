@@ -24,6 +24,8 @@ const (
 	perWaiting = 32 << 10
 	// perWatchedID is several times what an id costs a replica, which serves many gateways.
 	perWatchedID = 1 << 10
+	// perProvedLeaf is the same for a leaf that a watch says it has.
+	perProvedLeaf = 64
 	// mostUnread is how far a watch fetches ahead of its reader.
 	mostUnread = 4 * mib
 	// perResponse is what a watch's response holds besides its bytes, while it waits for its reader.
