@@ -32,6 +32,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Settings that an open wide poll forbids are reported as unsettled](refused-settings-called-unsettled.md)
 - [A gateway that is partly cut off or slow has a sound one named](faulty-gateway-has-a-sound-one-named.md)
 - [Each short motion waits for a gateway that is long dead](motion-waits-for-a-long-dead-gateway.md)
+- [One stranger's calls for missing blobs make every download wait](missing-blobs-fill-the-download-lane.md)
 - [A replica waited 3 s at its gate for a peer that had just failed](gate-waits-for-a-failed-peer.md)
 - [With two of seven parties lost, neither can be replaced](two-lost-parties-cannot-be-replaced.md)
 - [A summary of members by address is taken for a second roll](summary-sheet-taken-for-a-roll.md)
@@ -166,6 +167,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Two timely voters could be refused after the close with no warning](refused-after-the-close-unwarned.md)
 - [A vote that was run again gave half of a ballot another change code](rerun-drew-another-change-code.md)
 - [A large election's list of polls could not be decoded](dense-list-of-a-roll.md)
+- [Each short motion waited for a gateway that is long dead](motion-waits-for-a-long-dead-gateway.md)
 - [Full disks and dead boxes hid results and receipts](results-and-receipts-could-not-be-read.md)
 - [A member that started beside a silent replica gave no share for 5 s](member-starts-beside-a-silent-replica.md)
 - [Beside a dead box, one whose syncs took over 3 s let no ballot through](slow-box-beside-a-dead-one.md)

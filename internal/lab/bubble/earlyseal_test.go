@@ -7,7 +7,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
@@ -72,21 +71,50 @@ func TestTheSealWaitsForGatewaysThatAreCutOffAtTheCloseAndIsMildOnlyAboutOne(t *
 	}
 }
 
-// The gateway dies while no poll is open, so nobody knocks at it until the motion opens.
-func TestBugAShortMotionWaitsForAGatewayThatIsLongDead(t *testing.T) {
-	if bugtest.Open(t) {
-		return
+// The gateway is lost while no poll is open, 40 s before the close of a motion.
+func TestAShortMotionDoesNotWaitForAGatewayThatIsLongDead(t *testing.T) {
+	for name, lose := range map[string]func(*bubble.Node){"killed": (*bubble.Node).Kill, "cut off": (*bubble.Node).Cut} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Run(t, bubble.Config{Replicas: 3, Gateways: 3}, func(t *testing.T, n *bubble.Network) {
+				time.Sleep(10 * time.Second)
+				lose(n.Gateways[2])
+				spec := n.Spec(40 * time.Second)
+				spec.DecryptWindowMs = time.Hour.Milliseconds()
+				time.Sleep(22 * time.Second)
+				p := n.Request(spec)
+				_, err := p.Vote(0, voting.Answer{0})
+				check(t, err)
+				result := p.Result()
+				if waited := time.UnixMilli(result.Job.Sealed.TimeMs).Sub(p.Closes); waited > time.Second || !result.ShutOut.OneOut {
+					t.Errorf("it was sealed %v after its close, with %+v", waited, result.ShutOut)
+				}
+			})
+		})
 	}
-	bubble.Run(t, bubble.Config{Replicas: 3, Gateways: 3}, func(t *testing.T, n *bubble.Network) {
+}
+
+// The failed knocks from before it came back must neither warn, nor let the seal do without it when it is cut off again.
+func TestAGatewayThatCameBackBeforeAMotionIsAwaitedAsAnyOther(t *testing.T) {
+	bubble.Run(t, bubble.Config{Gateways: 3}, func(t *testing.T, n *bubble.Network) {
 		n.Gateways[2].Kill()
 		time.Sleep(time.Minute)
-		spec := n.Spec(15 * time.Second)
-		spec.DecryptWindowMs = time.Hour.Milliseconds()
-		p := n.Request(spec)
-		_, err := p.Vote(0, voting.Answer{0})
-		check(t, err)
-		if waited := time.UnixMilli(p.Result().Job.Sealed.TimeMs).Sub(p.Closes); waited > time.Second {
-			t.Errorf("it was sealed %v after its close", waited)
+		n.Gateways[2].Start()
+		time.Sleep(5 * time.Second)
+		request := func(closesIn time.Duration) *bubble.Poll {
+			spec := n.Spec(closesIn)
+			spec.DecryptWindowMs = time.Hour.Milliseconds()
+			p := n.Request(spec)
+			must(p.Vote(0, voting.Answer{0}))
+			return p
+		}
+		if signs := request(10 * time.Second).Result().ShutOut; signs.Possible() {
+			t.Errorf("a motion that all of them served warns: %+v", signs)
+		}
+		p := request(10 * time.Second)
+		n.Gateways[2].Cut()
+		result := p.Result()
+		if waited := time.UnixMilli(result.Job.Sealed.TimeMs).Sub(p.Closes); waited < records.Doubt(p.Job.Spec()) || !result.ShutOut.Possible() {
+			t.Errorf("it was sealed %v after its close, with %+v", waited, result.ShutOut)
 		}
 	})
 }
