@@ -82,6 +82,8 @@ type fates struct {
 	turn      atomic.Uint64
 	parents   *cache.Cache[parentKey, *api.Receipt]
 	parenting *limit.Lane
+	// answered is when a replica last answered an inquiry.
+	answered atomic.Pointer[time.Time]
 
 	mu sync.Mutex
 	// wanted has an entry for each poll that has a goroutine.
@@ -194,6 +196,7 @@ func (f *fates) inquire(id uint64, voters []awaited.Voter) {
 			if err != nil {
 				return hedge.Retry
 			}
+			f.answered.Store(new(time.Now()))
 			for i, found := range findings {
 				if words[word{i, found.bar}]++; !told[i] && (words[word{i, found.bar}] == quorum || f.isProved(voters[i], found)) {
 					told[i] = true
