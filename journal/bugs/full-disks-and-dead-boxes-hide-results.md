@@ -6,4 +6,3 @@
 
 | Showed | Cause | What might mend it | Test |
 |---|---|---|---|
-| A replica does not start on a full disk. Replicas fill together, so restarts can leave none | Opening the database writes out its log, and only a running replica waits for room | Keep a file of ballast, and free it at such a start. The test's disk would then have to give that room back | `TestBugAReplicaCannotStartOnAFullDisk` |

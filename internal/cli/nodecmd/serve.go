@@ -4,10 +4,9 @@ package nodecmd
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"log/slog"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -81,16 +80,8 @@ It has a ballot box inside it, with a folder of its own.`,
 		config.Genesis, config.Listener, config.Proxy = n.genesis, n.listener, n.proxy
 		config.Log, config.Metrics, config.Ready = n.log, n.metrics, n.readyAndThrifty(ctx)
 		go heappace.Run(ctx, ledger.HeapCeiling+box.InnerHeap)
-		err := keeper.Run(ctx, config, box.Config{Dir: cmp.Or(boxDir, keeper.BoxDir(config.DataDir))})
-		if (errors.Is(err, replica.ErrDamaged) || errors.Is(err, ledger.ErrNewEra)) && ctx.Err() == nil {
-			level := slog.LevelError
-			if errors.Is(err, ledger.ErrNewEra) {
-				level = slog.LevelInfo
-			}
-			n.log.Log(ctx, level, "starting afresh", "why", err)
-			return errors.Join(err, startAfresh())
-		}
-		return err
+		config.LacksRoom = sync.OnceFunc(func() { n.lackRoom(errNoRoom) })
+		return n.restartAfter(ctx, keeper.Run(ctx, config, box.Config{Dir: cmp.Or(boxDir, keeper.BoxDir(config.DataDir))}))
 	})
 }
 

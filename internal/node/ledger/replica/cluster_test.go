@@ -208,7 +208,7 @@ func (c *cluster) launch(i int, cfg Config) *process {
 	cfg.Application = p.book
 	listener, err := net.Listen("tcp", cfg.Address)
 	if err == nil {
-		p.Replica, err = Open(cfg)
+		p.Replica, err = Open(context.Background(), cfg)
 	}
 	if err != nil {
 		c.t.Fatal(err)

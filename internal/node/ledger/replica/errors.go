@@ -36,7 +36,7 @@ var (
 	ErrNotFounded = errors.New("replica: the data folder is blank and there is no peer to recover from")
 	// ErrWrongDisk means that the folder belongs to another network or member.
 	ErrWrongDisk = store.ErrWrongDisk
-	// ErrDisk wraps a failed write or fsync, a disk that is full at the start, or corruption.
+	// ErrDisk wraps a failed write or fsync, a wait for room that was given up, or corruption.
 	ErrDisk = store.ErrDisk
 	// ErrDamaged means that the replica cannot go on with its database. It should be started
 	// again at once, each time. It fetches a copy from its peers once they can spare its own.
@@ -58,3 +58,6 @@ func Named(err error) error {
 		return err
 	}
 }
+
+// IsFull reports whether a replica has stopped, or has not started, for want of room on a disk.
+func IsFull(err error) bool { return store.IsFull(err) }

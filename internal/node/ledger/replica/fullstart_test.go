@@ -1,30 +1,66 @@
 package replica
 
 import (
+	"context"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
-func TestBugAReplicaCannotStartOnAFullDisk(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	c := newCluster(t, 1)
-	c.write(0, 3, 100)
-	c.stop(0)
-	cfg := c.configs[0]
-	cfg.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt {
+// fullWhile refuses every write while full is set.
+func fullWhile(full *atomic.Bool) vfs.FS {
+	return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if full.Load() && (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) {
 			return syscall.ENOSPC
 		}
 		return nil
 	}))
-	if err := openAndClose(cfg); err != nil {
-		t.Errorf("it does not start, and so gives no result or receipt: %v", err)
+}
+
+func TestAStartOnAFullDiskWaitsForRoom(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.write(0, 3, 100)
+	c.stop(0)
+	var full atomic.Bool
+	full.Store(true)
+	c.configs[0].FS, c.configs[0].LacksRoom = fullWhile(&full), func() { full.Store(false) }
+	c.start(0)
+	if full.Load() {
+		t.Fatal("it did not say that it lacks room")
+	}
+	c.write(0, 1, 100)
+	c.check()
+}
+
+func TestAStartThatWaitsForRoomCanBeStopped(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.write(0, 3, 100)
+	c.stop(0)
+	var full atomic.Bool
+	full.Store(true)
+	ctx, stop := context.WithCancel(t.Context())
+	cfg := c.configs[0]
+	cfg.FS, cfg.LacksRoom, cfg.Application = fullWhile(&full), sync.OnceFunc(stop), new(notebook)
+	if _, err := Open(ctx, cfg); !IsFull(err) || ctx.Err() == nil {
+		t.Errorf("Open returned %v, and was stopped by %v", err, ctx.Err())
+	}
+}
+
+func TestAReplicaThatWaitsForRoomStopsWithoutIt(t *testing.T) {
+	t.Parallel()
+	var full atomic.Bool
+	c := newCluster(t, 1, func(cfg *Config) { cfg.FS = fullWhile(&full) })
+	p := c.processes[0]
+	full.Store(true)
+	go p.PutBlob(t.Context(), []byte("blob"))
+	c.eventually("a write waits for room", func() error { return unless(p.Status().Full, "none does") })
+	if err := p.halt(); !IsFull(err) {
+		t.Errorf("it stopped with %v", err)
 	}
 }

@@ -172,7 +172,7 @@ func TestDamageThatLoadingMeetsGivesUpTheOnlyLog(t *testing.T) {
 	cfg := c.configs[0]
 	cfg.Application = unloadable{new(notebook)}
 	for range 2 {
-		r, err := Open(cfg)
+		r, err := Open(context.Background(), cfg)
 		if err == nil {
 			ended, end := context.WithCancel(context.Background())
 			end()
@@ -342,7 +342,7 @@ func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), ni
 
 func openAndClose(cfg Config) error {
 	cfg.Application = new(notebook)
-	r, err := Open(cfg)
+	r, err := Open(context.Background(), cfg)
 	if err == nil {
 		ended, end := context.WithCancel(context.Background())
 		end()

@@ -203,7 +203,7 @@ func TestSecondProcessWaitsForTheFirst(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
 	twin := c.configs[2]
-	if _, err := Open(twin); err == nil {
+	if _, err := Open(t.Context(), twin); err == nil {
 		t.Fatal("one folder was opened twice")
 	}
 	twin.Dir, twin.Address = t.TempDir(), freeAddress(t)
@@ -228,11 +228,11 @@ func TestFoundingAndStamps(t *testing.T) {
 		t.Errorf("founding twice: %v", err)
 	}
 	cfg.Network[0]++
-	if _, err := Open(cfg); !errors.Is(err, ErrWrongDisk) {
+	if _, err := Open(t.Context(), cfg); !errors.Is(err, ErrWrongDisk) {
 		t.Errorf("opening another network's folder: %v", err)
 	}
 	c.wipe(0)
-	if _, err := Open(cfg); !errors.Is(err, ErrNotFounded) {
+	if _, err := Open(t.Context(), cfg); !errors.Is(err, ErrNotFounded) {
 		t.Errorf("opening a lone blank folder: %v", err)
 	}
 }

@@ -23,7 +23,7 @@ var errFormat = errors.New("replica: the data folder is of another version")
 // is taken for damage: Pebble has many ways to report a bad file, and few are marked.
 var notDamage = []error{
 	ErrWrongDisk, errFormat, fs.ErrPermission,
-	syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOSPC, syscall.EROFS,
+	syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOSPC, syscall.EDQUOT, syscall.EROFS,
 }
 
 func isDamage(err error) bool {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,9 +11,11 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
-// ErrDisk wraps a failed write or fsync, a disk that is full at the start, or corruption.
+// ErrDisk wraps a failed write or fsync, a wait for room that was given up, or corruption.
 var ErrDisk = errors.New("replica: disk failure")
 
 // A Disk is a file system that stops at its first failure to write.
@@ -31,30 +34,34 @@ type Disk struct {
 	err    error
 	failed chan struct{}
 
-	patient atomic.Bool
-	waiting atomic.Int32
+	patience context.Context
+	onWait   func()
+	waiting  atomic.Int32
 }
 
 // roomEvery is how often a write tries again.
 const roomEvery = 500 * time.Millisecond
 
-// AwaitRoom is for a running replica, which can go on answering from what it has.
-func (d *Disk) AwaitRoom() { d.patient.Store(true) }
+// AwaitRoom has writes wait for room until ctx ends, and call onWait as they begin to. It must come before the first write.
+func (d *Disk) AwaitRoom(ctx context.Context, onWait func()) { d.patience, d.onWait = ctx, onWait }
+
+// IsFull reports whether an error is for want of room.
+func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // Full reports whether a write is waiting for room.
 func (d *Disk) Full() bool { return d.waiting.Load() > 0 }
 
 // withRoom must not be given a sync.
 func (d *Disk) withRoom(write func() error) error {
-	isFull := func(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 	err := write()
-	if !isFull(err) || !d.patient.Load() {
+	if !IsFull(err) || d.patience == nil {
 		return err
 	}
 	d.waiting.Add(1)
 	defer d.waiting.Add(-1)
-	for ; isFull(err); err = write() {
-		time.Sleep(roomEvery)
+	d.onWait()
+	for patient := true; patient && IsFull(err); err = write() {
+		patient = sleep.For(d.patience, roomEvery) == nil
 	}
 	return err
 }

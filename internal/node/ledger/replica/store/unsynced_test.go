@@ -59,7 +59,7 @@ func TestASyncAfterAWaitForRoomConfirmsNoLostWrite(t *testing.T) {
 	for name, write := range ways {
 		for _, drops := range []bool{false, true} {
 			disk := NewDisk(lateDisk{vfs.NewMem(), drops})
-			disk.AwaitRoom()
+			disk.AwaitRoom(t.Context(), func() {})
 			err := disk.Do(func() error {
 				f, _ := disk.Create("log", vfs.WriteCategoryUnspecified)
 				write(f)
