@@ -42,5 +42,8 @@ func (n node) restartAfter(ctx context.Context, ended error) error {
 		return ended
 	}
 	n.log.Log(ctx, level, "starting afresh", "why", ended)
+	if err := handOn(ledger.TokenOf(ended)); err != nil {
+		n.log.Warn("the next process will wait for every other replica", "error", err)
+	}
 	return errors.Join(ended, startAfresh())
 }

@@ -80,6 +80,7 @@ It has a ballot box inside it, with a folder of its own.`,
 		config.Genesis, config.Listener, config.Proxy = n.genesis, n.listener, n.proxy
 		config.Log, config.Metrics, config.Ready = n.log, n.metrics, n.readyAndThrifty(ctx)
 		go heappace.Run(ctx, ledger.HeapCeiling+box.InnerHeap)
+		config.Token = handedToken()
 		config.LacksRoom = sync.OnceFunc(func() { n.lackRoom(errNoRoom) })
 		return n.restartAfter(ctx, keeper.Run(ctx, config, box.Config{Dir: cmp.Or(boxDir, keeper.BoxDir(config.DataDir))}))
 	})

@@ -128,7 +128,7 @@ func (n *Network) replicaAt(address string) Program {
 func (n *Network) serveReplica(ctx context.Context, p *Process, address string) (err error) {
 	config := ledger.Config{
 		Genesis: n.Genesis, KeysDir: p.KeysDir, DataDir: p.DataDir,
-		Network: p.Dial, Log: p.Log, Metrics: p.Metrics, Ready: p.SetReady,
+		Network: p.Dial, Log: p.Log, Metrics: p.Metrics, Ready: p.SetReady, Token: p.token,
 	}
 	if config.Listener, err = p.Host.Listen(address); err != nil {
 		return err

@@ -46,6 +46,7 @@ type Process struct {
 	Log     *slog.Logger
 	Metrics *prometheus.Registry
 
+	token        []byte // from a replica's last process, at a handover
 	online       context.Context
 	unplug, stop context.CancelFunc
 	mayEnd       atomic.Bool
@@ -82,8 +83,10 @@ func (n *Node) Identity() (ed25519.PrivateKey, error) {
 }
 
 // Start starts the node, unless it is running. It does not wait until it is ready.
-func (n *Node) Start() {
-	p := &Process{Node: n, Log: slog.New(slog.NewTextHandler(&n.log, nil)), Metrics: prometheus.NewRegistry(), ended: make(chan struct{})}
+func (n *Node) Start() { n.start(nil) }
+
+func (n *Node) start(token []byte) {
+	p := &Process{Node: n, token: token, Log: slog.New(slog.NewTextHandler(&n.log, nil)), Metrics: prometheus.NewRegistry(), ended: make(chan struct{})}
 	var ctx context.Context
 	ctx, p.stop = context.WithCancel(context.Background())
 	p.online, p.unplug = context.WithCancel(context.Background())
@@ -95,7 +98,7 @@ func (n *Node) Start() {
 		err := n.program(ctx, p)
 		afresh := errors.Is(err, ledger.ErrNewEra) || (errors.Is(err, replica.ErrDamaged) && p.mayEnd.Load())
 		if afresh && ctx.Err() == nil { // at which the command starts itself again
-			defer n.Start()
+			defer n.start(ledger.TokenOf(err))
 			p.sever()
 		}
 		// A node that is killed loses its listener, and may say so.

@@ -13,29 +13,49 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/ledger/handover"
 )
 
-func TestBugAStayerThatFallsSilentAsAnEraBeginsStopsTheLedger(t *testing.T) {
-	if bugtest.Open(t) {
-		return
+// loseInHandover has a replica fall silent for good as soon as any has entered the next era, in which the last seat has a newcomer.
+// It returns the others of that era.
+func (k *crew) loseInHandover(lost func(*bubble.Handover) *bubble.Node) []*bubble.Node {
+	h, old := k.PrepareWish(handover.Wish{}, len(k.Replicas)), slices.Clone(k.Replicas)
+	hasEntered := func(node *bubble.Node) bool {
+		_, err := os.Stat(filepath.Join(node.KeysDir, eras.RecordsName))
+		return err == nil
 	}
-	withKeepers(t, 3, 4, func(k *crew) {
-		open := openPoll(k.t, k.Network, time.Hour)
-		h, old := k.PrepareWish(handover.Wish{}, 4), slices.Clone(k.Replicas)
-		hasEntered := func(node *bubble.Node) bool {
-			_, err := os.Stat(filepath.Join(node.KeysDir, eras.RecordsName))
-			return err == nil
+	victim := lost(h)
+	go func() {
+		for !slices.ContainsFunc(old, hasEntered) && !k.t.Failed() {
+			time.Sleep(10 * time.Millisecond)
 		}
-		go func() {
-			for !slices.ContainsFunc(old, hasEntered) && !k.t.Failed() {
-				time.Sleep(10 * time.Millisecond)
-			}
-			old[2].Cut()
-		}()
-		h.Begin()
-		time.Sleep(5 * time.Second)
-		start(old[0], old[1], h.Newcomers[0])
+		victim.Cut()
+	}()
+	h.Begin()
+	time.Sleep(5 * time.Second)
+	return slices.DeleteFunc(slices.Clone(k.Replicas), func(node *bubble.Node) bool { return node == victim })
+}
+
+func goOnWithout(t *testing.T, signers, replicas int, lost func(*crew, *bubble.Handover) *bubble.Node) {
+	withKeepers(t, signers, replicas, func(k *crew) {
+		open := openPoll(k.t, k.Network, time.Hour)
+		start(k.loseInHandover(func(h *bubble.Handover) *bubble.Node { return lost(k, h) })...)
 		open.vote()
 		open.requireAll()
 	})
+}
+
+func aStayer(k *crew, _ *bubble.Handover) *bubble.Node   { return k.Replicas[1] }
+func aNewcomer(_ *crew, h *bubble.Handover) *bubble.Node { return h.Newcomers[0] }
+
+func TestTheLedgerGoesOnIfAReplicaFallsSilentAsAnEraBegins(t *testing.T) {
+	t.Run("a stayer of four", func(t *testing.T) { goOnWithout(t, 3, 4, aStayer) })
+	t.Run("a stayer of five", func(t *testing.T) { goOnWithout(t, 4, 5, aStayer) })
+	t.Run("the newcomer of three", func(t *testing.T) { goOnWithout(t, 2, 3, aNewcomer) })
+}
+
+func TestBugAStayerOfThreeThatFallsSilentAsAnEraBeginsStopsTheLedger(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	goOnWithout(t, 2, 3, aStayer)
 }
 
 func TestAnOldDiskAndALaggardWaitForTheReplicaThatIsDown(t *testing.T) {

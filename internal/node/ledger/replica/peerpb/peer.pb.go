@@ -565,7 +565,8 @@ type Status struct {
 	// Any log that reaches leaves_by has at least so many leaves. Version 3.1 leaves both out.
 	Leaves        uint64    `protobuf:"varint,12,opt,name=leaves,proto3" json:"leaves,omitempty"`
 	LeavesBy      *Position `protobuf:"bytes,13,opt,name=leaves_by,json=leavesBy,proto3" json:"leaves_by,omitempty"`
-	Served        bool      `protobuf:"varint,14,opt,name=served,proto3" json:"served,omitempty"` // it has served in this era before, so gateways may have a checkpoint of it
+	Served        bool      `protobuf:"varint,14,opt,name=served,proto3" json:"served,omitempty"`                           // it has served in this era before, so gateways may have a checkpoint of it
+	MetAnother    bool      `protobuf:"varint,15,opt,name=met_another,json=metAnother,proto3" json:"met_another,omitempty"` // this process has heard more than one of the asker's. Version 4.0 leaves it out.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -694,6 +695,13 @@ func (x *Status) GetLeavesBy() *Position {
 func (x *Status) GetServed() bool {
 	if x != nil {
 		return x.Served
+	}
+	return false
+}
+
+func (x *Status) GetMetAnother() bool {
+	if x != nil {
+		return x.MetAnother
 	}
 	return false
 }
@@ -1174,7 +1182,7 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
 	"\tfence_for\x18\x02 \x01(\x06R\bfenceFor\"\x1f\n" +
 	"\rMarkerRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\"\xca\x03\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\"\xeb\x03\n" +
 	"\x06Status\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x12\n" +
@@ -1191,7 +1199,9 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\aapplied\x18\v \x01(\v2\x1d.quorumglass.peer.v1.PositionR\aapplied\x12\x16\n" +
 	"\x06leaves\x18\f \x01(\x04R\x06leaves\x12:\n" +
 	"\tleaves_by\x18\r \x01(\v2\x1d.quorumglass.peer.v1.PositionR\bleavesBy\x12\x16\n" +
-	"\x06served\x18\x0e \x01(\bR\x06served\"H\n" +
+	"\x06served\x18\x0e \x01(\bR\x06served\x12\x1f\n" +
+	"\vmet_another\x18\x0f \x01(\bR\n" +
+	"metAnother\"H\n" +
 	"\n" +
 	"LogRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
