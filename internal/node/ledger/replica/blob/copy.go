@@ -74,14 +74,14 @@ func (c *copying) copyFrom(ctx context.Context, member int) error {
 func (c *copying) copyListed(ctx context.Context, member int) error {
 	fetches, ctx := errgroup.WithContext(ctx)
 	fetches.SetLimit(copiesInFlight)
-	body, err := c.cfg.Network.Do(ctx, member, "GET", listName, nil)
+	body, size, err := c.askList(ctx, member)
 	if err != nil {
 		return err
 	}
 	defer body.Close()
 	list := bufio.NewReader(body)
 	for {
-		blob, err := readListed(list, c.latest)
+		blob, err := readListed(list, size, c.latest)
 		if err == io.EOF {
 			return fetches.Wait()
 		} else if err != nil {

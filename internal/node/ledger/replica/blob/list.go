@@ -2,11 +2,15 @@ package blob
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"iter"
 	"net/http"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peer"
 )
 
 // A listed is a blob that a replica holds, with the date of its copy.
@@ -20,17 +24,30 @@ const listedSize = len(Hash{}) + 8
 // listName is that of the request for a list.
 const listName = "dated-blobs"
 
+// bareListName is what version 2 has in its place. That list has only hashes.
+const bareListName = "blobs"
+
+// askList requests a peer's list, and says how long each of its records is.
+func (s *Store) askList(ctx context.Context, member int) (_ *peer.Body, recordSize int, err error) {
+	body, err := s.cfg.Network.Do(ctx, member, "GET", listName, nil)
+	if !errors.Is(err, peer.ErrNotFound) {
+		return body, listedSize, err
+	}
+	body, err = s.cfg.Network.Do(ctx, member, "GET", bareListName, nil)
+	return body, len(Hash{}), err
+}
+
 func (blob listed) write(w io.Writer) error {
 	_, err := w.Write(binary.BigEndian.AppendUint64(blob.hash[:], uint64(blob.namedByMs)))
 	return err
 }
 
 // readListed returns io.EOF only between blobs. It takes no date after latest, or a liar could have a blob kept for good.
-func readListed(r io.Reader, latest time.Time) (listed, error) {
+func readListed(r io.Reader, size int, latest time.Time) (listed, error) {
 	var record [listedSize]byte
-	_, err := io.ReadFull(r, record[:])
+	_, err := io.ReadFull(r, record[:size])
 	blob := listed{Hash(record[:]), int64(binary.BigEndian.Uint64(record[len(Hash{}):]))}
-	if blob.namedByMs < 0 || blob.namedByMs > latest.UnixMilli() {
+	if size < listedSize || blob.namedByMs < 0 || blob.namedByMs > latest.UnixMilli() {
 		blob.namedByMs = undated
 	}
 	return blob, err

@@ -15,7 +15,7 @@ func FuzzReadList(f *testing.F) {
 		f.Add(list.Bytes())
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		blob, err := readListed(bytes.NewReader(data), time.UnixMilli(1000))
+		blob, err := readListed(bytes.NewReader(data), listedSize, time.UnixMilli(1000))
 		if (err == nil) != (len(data) >= listedSize) || (err == io.EOF) != (len(data) == 0) {
 			t.Fatalf("%d bytes: %v", len(data), err)
 		}

@@ -35,8 +35,6 @@ var (
 	errUnheld    = errors.New("it counts on entries that this replica does not have")
 	errFuture    = errors.New("it is stamped in the future, by this replica's estimate of ledger time")
 	errFlood     = errors.New("too much is waiting for the disk")
-	// errTooOld makes such a peer count as unheard. It cannot say that it was restored, and heeds no peer's floor.
-	errTooOld = errors.New("it runs version 3.0 or older, and must be upgraded")
 	// errUntimely is for what an honest peer may send too, just after a start or a change of leader.
 	errUntimely = errors.New("it is too early or too late")
 )
@@ -80,8 +78,6 @@ func (n *Node) screen(m Message) error {
 
 func (n *Node) screenStatus(status *peerpb.Status) error {
 	switch {
-	case status.GetApplied() == nil:
-		return errTooOld
 	case status.GetTerm() > n.termLimit():
 		return errTerm
 	case status.GetLast().GetTerm() > status.GetTerm():

@@ -560,7 +560,7 @@ type Status struct {
 	FencedFor uint64                 `protobuf:"fixed64,9,opt,name=fenced_for,json=fencedFor,proto3" json:"fenced_for,omitempty"` // the last of the asker's processes for which it has raised a fence
 	Copied    bool                   `protobuf:"varint,10,opt,name=copied,proto3" json:"copied,omitempty"`                        // its folders are copies that nobody has called old, and it has had no leader since
 	// Beside copied, the last entry that it applied. Otherwise what its floor shows to be committed.
-	// Version 3.0 leaves it out, and its status then counts as no answer.
+	// Version 3.0 leaves it out, and then counts as blank.
 	Applied *Position `protobuf:"bytes,11,opt,name=applied,proto3" json:"applied,omitempty"`
 	// Any log that reaches leaves_by has at least so many leaves. Version 3.1 leaves both out.
 	Leaves        uint64    `protobuf:"varint,12,opt,name=leaves,proto3" json:"leaves,omitempty"`
