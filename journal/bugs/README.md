@@ -13,7 +13,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A change from another device was lost unwarned](change-from-another-device.md)
 - [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
 - [Bugs of version 4.0 that have had no attempt, and have no test](no-attempt-yet.md)
-- [A cancelled contest is not found once it is outlived, if an earlier one was launched again](outlived-contest-after-a-relaunch.md)
 - [A backlog near a close starves its own ballots](backlog-near-a-close.md)
 - [A crowd of changes from new devices collapsed](changes-from-new-devices-collapse.md)
 - [One poll's opening rush shut out others' voters, with no warning](opening-rush-left-no-warning.md)
@@ -778,6 +777,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A lost register could not be made again from its own file](own-file-restored-nothing.md)
 - [A restored folder paid for an election again](restored-folder-paid-for-an-election-again.md)
 - [Only a file knew what had been paid for](only-a-file-knew-a-payment.md)
+- [A cancelled contest was not found once it was outlived, if an earlier one was launched again](outlived-contest-after-a-relaunch.md)
 - [A liar could hide a motion by waiting for its end](liar-waits-for-a-motions-end.md)
 - [Deleting a roll could crash the console](deleting-a-roll-crashed-the-console.md)
 - [A sender that hung up could crash a box](hang-up-crashed-a-box.md)

@@ -18,7 +18,7 @@ import { listedAs, pollsTitled } from "./search.js";
 /**
  * @typedef {object} Source is the network.
  * @property {(id: number, options?: Retrying) => Promise<Poll>} poll
- * @property {(id: number) => {spec: any, requester: string}} requestOf for a poll that has been fetched
+ * @property {(id: number) => {spec: any, requester: string, nonce?: string}} requestOf for a poll that has been fetched
  * @property {(id: number, options?: Retrying) => Promise<any>} detailsOf
  * @property {(id: number) => boolean} isOutlived says, by this device's clock, that a fetched poll's retention has ended
  * @property {<T>(ask: (call: Call) => Promise<T>, options?: Retrying) => Promise<T>} read
@@ -258,7 +258,7 @@ export class Programme {
    */
   #placeOutlived({ election, message, beside, place }, items) {
     const outlived = [...this.#known.values()].filter(({ poll, isOutlived }) => isOutlived && poll.roll === this.#voter.poll).map(({ poll }) => ({
-      id: poll.id, requested: this.#source.requestOf(poll.id), keyed: poll.hasOpened, final: { failure: poll.failure },
+      id: poll.id, requested: this.#source.requestOf(poll.id), nonce: this.#source.requestOf(poll.id).nonce, keyed: poll.hasOpened, final: { failure: poll.failure },
     })).sort((a, b) => a.id - b.id);
     const records = message.contests.map((_, at) => election.contests.find((own) => own.place === at)?.poll ?? (at === place ? { id: beside } : undefined));
     const placed = withOutlived(message, /** @type {any[]} */ (records), /** @type {any[]} */ (outlived));

@@ -216,6 +216,7 @@ function assemble(id, all) {
   if (!isInOrder || events.length !== expected.length || !events.every((event, i) => event[expected[i]])) throw new Error(`these are not the milestones of poll ${id}`);
 
   const record = { id, leaf: Number(events[0].index), stage: course[passed.at(-1)], ...Object.fromEntries(expected.map((name, i) => [name, events[i][name]])) };
+  record.nonce = events[0].signed?.[0].nonce;
   if (events[0].jobEdition) record.edition = events[0].jobEdition;
   const seal = events.find(({ sealed }) => sealed);
   for (const name of ["gatewaysServed", "votersLeft"]) if (seal?.[name]) record[name] = seal[name];

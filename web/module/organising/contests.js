@@ -1,7 +1,8 @@
 // Turns an election's plan into its contests' requests, and pays for each once. It follows internal/net/client/election.
 
-import { concat, fromBase64, toBase64, toHex, utf8 } from "../bytes.js";
+import { concat, toBase64, toHex, utf8 } from "../bytes.js";
 import { sha256 } from "../crypto/chain.js";
+import { contestNote } from "../election/outlived.js";
 import { encode } from "../log/encode.js";
 import { meetsLimits } from "../records.js";
 import { Refusal } from "../refusal.js";
@@ -89,7 +90,7 @@ export function openJournal(saved) {
  */
 function nonceOf({ nonce, digest, keyless }, place) {
   const name = sha256(utf8(`quorumglass/v4/contest\n${digest}\n${place}\n${keyless?.[place] ?? 0}`));
-  return concat(utf8("once"), name.subarray(0, 8), fromBase64(nonce).subarray(0, 3), Uint8Array.of(place));
+  return concat(utf8("once"), name.subarray(0, 8), Uint8Array.from(contestNote({ nonce }, place)));
 }
 
 /**

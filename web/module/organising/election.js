@@ -15,7 +15,7 @@ import { listingFrom, statusOf, watch } from "./progress.js";
 /** @import { Organiser, Status } from "../organiser.js" */
 /** @import { Message } from "../election/election.js" */
 /** @import { Writer } from "./writer.js" */
-/** @typedef {{id: number, requested: {spec: any, requester: string, timeMs: string}, stage: string, moves: object[], keyed?: object, final?: {failure?: string}}} Proved a poll's record */
+/** @typedef {{id: number, nonce?: string, requested: {spec: any, requester: string, timeMs: string}, stage: string, moves: object[], keyed?: object, final?: {failure?: string}}} Proved a poll's record */
 
 const atOnce = 16;
 

@@ -58,9 +58,11 @@ func Find(ctx context.Context, c *client.Client, poll uint64) (*Election, error)
 		return nil, err
 	}
 	strangers, err := e.Gather(ctx, c, jobs)
-	if err == nil {
-		e.PlaceOutlived(slices.DeleteFunc(strangers, func(job *api.Job) bool { return !client.Outlived(c.Genesis(), job) }))
+	if err != nil {
+		return e, err
 	}
+	outlived, err := e.outlivedAmong(ctx, c, strangers)
+	e.PlaceOutlived(outlived)
 	return e, err
 }
 

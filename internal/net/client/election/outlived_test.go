@@ -7,10 +7,11 @@ import (
 	"testing"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
-// The module is held to the same cases. Each outlived poll is its number, the place that it is like, and whether it got no key.
-func TestAnOutlivedPollIsPlacedByTheOrderOfTheLaunch(t *testing.T) {
+// The module is held to the same cases. Each outlived poll is its number, the place that it is like, how it ended, and whose note its nonce has.
+func TestAnOutlivedPollIsPlacedByItsNonceOrTheOrderOfTheLaunch(t *testing.T) {
 	var cases []struct {
 		Name        string
 		Known, Want []uint64
@@ -25,14 +26,20 @@ func TestAnOutlivedPollIsPlacedByTheOrderOfTheLaunch(t *testing.T) {
 	}
 	for _, c := range cases {
 		e := open()
-		var jobs []*api.Job
+		var jobs []Outlived
 		for _, poll := range c.Outlived {
 			failure := api.Failure_FAILURE_CANCELLED
-			if len(poll) > 2 {
+			if slices.Contains(poll, "no key") {
 				failure = api.Failure_FAILURE_KEYGEN_TIMEOUT
 			}
-			like := e.Contests[int(poll[1].(float64))].Job
-			jobs = append(jobs, &api.Job{Id: uint64(poll[0].(float64)), Stage: api.Stage_STAGE_FAILED, Requested: like.Requested, Final: &api.Final{Failure: failure}})
+			place, nonce := int(poll[1].(float64)), records.Nonce{}
+			if slices.Contains(poll, "ours") {
+				nonce = records.NamingNonce(nonce[:], records.ContestNote(e.message, place))
+			} else if slices.Contains(poll, "another's") {
+				nonce = records.NamingNonce(nonce[:], []byte{^e.message.Nonce[0], 0, 0, byte(place)})
+			}
+			job := &api.Job{Id: uint64(poll[0].(float64)), Stage: api.Stage_STAGE_FAILED, Requested: e.Contests[place].Job.Requested, Final: &api.Final{Failure: failure}}
+			jobs = append(jobs, Outlived{job, nonce[:]})
 		}
 		for place, id := range c.Known {
 			if id == 0 {

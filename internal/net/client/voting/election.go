@@ -127,7 +127,8 @@ func (c *Client) fetchDetails(ctx context.Context, known *proofs, jobs []*api.Jo
 // gather fills in a member's contests from a list, and returns its polls that are no part of the election.
 // No answer can be meant for a poll that would not admit it, so the details of the other constituencies are not fetched.
 func (c *Client) gather(ctx context.Context, known *proofs, e *election.Election, pass client.Pass, list agenda) (strangers []*api.Job, _ error) {
-	var own, outlived []*api.Job
+	var own []*api.Job
+	var outlived []election.Outlived
 	mine := e.For(pass.Group)
 	// The closed come last, since a gateway that has lost the ledger may still list one as open.
 	for _, job := range append(list.records(), recordsOf(list.closed)...) {
@@ -136,7 +137,7 @@ func (c *Client) gather(ctx context.Context, known *proofs, e *election.Election
 		} else if !slices.ContainsFunc(mine, func(contest election.Contest) bool { return contest.Place == place }) {
 			continue
 		} else if client.Outlived(c.Genesis(), job) { // only the ledger could say that its details have gone
-			outlived = append(outlived, job)
+			outlived = append(outlived, election.Outlived{Job: job, Nonce: c.nonceIn(list, job)})
 		} else {
 			own = append(own, job)
 		}
@@ -155,6 +156,16 @@ func (c *Client) gather(ctx context.Context, known *proofs, e *election.Election
 	}
 	e.PlaceOutlived(outlived)
 	return strangers, nil
+}
+
+// nonceIn returns the nonce of a listed poll's request. Its proof has passed already.
+func (c *Client) nonceIn(list agenda, job *api.Job) []byte {
+	listed := slices.Concat(list.polls, list.closed)
+	proved := listed[slices.IndexFunc(listed, func(poll client.ProvenJob) bool { return poll.Record == job })]
+	if events, _ := c.Evidence().Events(proved.Answer.GetProof()); len(events) > 0 && len(events[0].Signed) > 0 {
+		return events[0].Signed[0].Nonce
+	}
+	return nil
 }
 
 // completeSheet asks the ledger only if the gateways' lists lack one of the member's contests.
