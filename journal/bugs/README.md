@@ -958,6 +958,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A lone replica's fast clock does lasting harm (open for a boot with no time service)](lone-replicas-fast-clock.md)
 - [Read errors were taken for absence](read-errors-taken-for-absence.md)
 - [A replica could not start on a full disk](start-on-a-full-disk.md)
+- [`/readyz` passed a replica that knew that it was unwell](ready-though-unwell.md)
 - [A stopping replica left the quorum a second before it exited](stopping-replica-lingered.md)
 - [One replica that was left on version 2 kept the ledger closed](replica-left-on-version-2.md)
 - [A liar could log a total that the others had swept away](held-total-was-swept.md)

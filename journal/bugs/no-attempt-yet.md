@@ -16,7 +16,6 @@
 - A write that is repeated after it expires can get `Expired`, though it was made.
 - A voter who is refused as `OverWeight`, and later counted, still leaves a warning.
 - `vote --change` cannot change an election's whole ballot. `vote` called a true refusal unproved beside a dead gateway.
-- `/readyz` passes a replica that has been shown a longer log. Only `doctor` fails it.
 
 ## The pages
 

@@ -62,6 +62,20 @@ func (n *node) whyNotAnswering(status replica.Status) error {
 	return nil
 }
 
+// needsKeeper returns what is wrong with a replica that serves nonetheless. Only its keeper is told: whoever
+// held a stray checkpoint could otherwise hold up a handover.
+func (n *node) needsKeeper() error {
+	switch status := n.replica.Status(); {
+	case n.panel.LacksReset():
+		return errors.New(`a gateway has shown it a checkpoint that its log does not extend, so confirmed writes may be missing; see the runbook on "A gateway has seen more"`)
+	case status.Full:
+		return errFull
+	case status.Damaged:
+		return errors.New(`part of its database cannot be read, and it has yet to copy that from the others; see the runbook on "A damaged disk"`)
+	}
+	return nil
+}
+
 // unfit is whyNotServing as a refusal.
 func (n *node) unfit() error { return notServing(n.whyNotServing()) }
 

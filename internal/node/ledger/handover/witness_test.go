@@ -219,7 +219,7 @@ func TestACheckpointThatComesTooLateStopsOnlyItsGateway(t *testing.T) {
 				}
 				keys := k.Gateways[0].KeysDir
 				node, ended := k.runGateway(keys, strings.TrimPrefix(k.Genesis.Gateways[0].URL, "http://"))
-				start(k.Replicas...)
+				each(k.Replicas, (*bubble.Node).Start)
 				select {
 				case err := <-ended:
 					if err == nil || !strings.Contains(err.Error(), "lost events") {
@@ -229,13 +229,17 @@ func TestACheckpointThatComesTooLateStopsOnlyItsGateway(t *testing.T) {
 					k.t.Fatal("the gateway runs on")
 				}
 				for _, replica := range k.Replicas {
-					if _, err := os.Stat(filepath.Join(replica.KeysDir, witnesses.ConflictName)); errors.Join(err, replica.Ready()) != nil {
+					if _, err := os.Stat(filepath.Join(replica.KeysDir, witnesses.ConflictName)); err != nil || !strings.Contains(fmt.Sprint(replica.Ready()), "A gateway has seen more") {
 						k.t.Errorf("%s: its evidence: %v; its readiness: %v", replica.Name, err, replica.Ready())
 					}
 				}
 				node.Kill()
 				must(0, os.Remove(filepath.Join(keys, witness.FileName)))
-				start(k.Gateways...)
+				start(k.Gateways...) // so the replicas still serve
+				for _, replica := range k.Replicas {
+					must(0, os.Remove(filepath.Join(replica.KeysDir, witnesses.ConflictName)))
+					replica.AwaitReady()
+				}
 			})
 		})
 	}

@@ -279,6 +279,20 @@ func (p *Panel) keepConflict(shown showing) {
 // HasConflict reports whether a conflicting checkpoint has been shown, and its keeper has yet to take it away.
 func (p *Panel) HasConflict() bool { return KeepsConflict(p.cfg.KeysDir) || p.unsaved.Load() }
 
+// LacksReset reports whether there is such a checkpoint, and no reset with loss has followed it.
+func (p *Panel) LacksReset() bool {
+	if !p.HasConflict() {
+		return false
+	}
+	text, _ := os.ReadFile(filepath.Join(p.cfg.KeysDir, ConflictName)) // one that cannot be read is of no era
+	chain, err := p.cfg.Eras.With()
+	if err != nil {
+		return true
+	}
+	its, err := chain.Of(string(text))
+	return err != nil || its.TimeMs() >= p.cfg.Eras.LossMs()
+}
+
 // KeepsConflict reports whether a keys folder has such a checkpoint. Its floor may then be old, however it looks.
 func KeepsConflict(keysDir string) bool { return has(keysDir, ConflictName) }
 
