@@ -20,6 +20,7 @@
 
 **Left on purpose.** An operator's `log-head`, a lone replica's `CLOCK`, saved records of eras, a snapshot's parity and agreed claim, and a box's two stamps are treated as damaged if they cannot be read: a bad block there must not keep a node down. A leaver that cannot write `leaving` still erases its secrets. Killed before it can, it rejoins.
 
-**Cost.** None on a sound disk. A bad block in `ORIGIN` keeps a replica down until its keeper marks it and deletes that file, even beside sound peers. `TestBugAnUnreadableOriginKeepsAReplicaDownBesideSoundPeers` is expected to fail.
+**Cost.** None on a sound disk. A bad block in `ORIGIN` kept a replica down until its keeper marked it and deleted that file. From version 4.1 it does both by itself, but only if a majority of the replicas says that it serves.
+So the mark is durable before any write can hide a copy, and a passing error at most replicas marks none. `TestAReplicaWhoseOriginIsUnreadableCatchesUpBesideSoundPeers` and `TestAPassingReadErrorAtMostReplicasMarksNone` have the two cases.
 
 **Test.** `TestALeaverThatCannotReadItsNoteDoesNotRejoin`, `TestALeaverStaysUntilItHasNotedThatItLeft`, `TestAReadErrorHidesNoCopy`, `TestFinishingAHandoverFailsWhileAnOldShareCannotBeRead`, and `internal/cli/misread_test.go`. The table's fourth row and the change code have none.

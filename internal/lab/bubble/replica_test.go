@@ -17,10 +17,10 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/node/ledger"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/restored"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
@@ -132,19 +132,47 @@ func TestAGatewayPassesOnWhatTheLogHasOfRows(t *testing.T) {
 	})
 }
 
-func TestBugAnUnreadableOriginKeepsAReplicaDownBesideSoundPeers(t *testing.T) {
-	if bugtest.Open(t) {
-		return
+// spoilOrigin stops a replica, and returns what makes its note readable again.
+func spoilOrigin(t *testing.T, replica *bubble.Node) (mend func()) {
+	replica.Stop()
+	path := filepath.Join(replica.DataDir, "ORIGIN")
+	if err := errors.Join(os.Rename(path, path+".kept"), os.Symlink(path, path)); err != nil { // not even root can read a link to itself
+		t.Fatal(err)
 	}
-	bubble.Run(t, bubble.Config{Replicas: 3}, func(t *testing.T, n *bubble.Network) {
-		replica := n.Replicas[0]
-		replica.Stop()
-		path := filepath.Join(replica.DataDir, "ORIGIN")
-		if err := errors.Join(os.Remove(path), os.Symlink(path, path)); err != nil { // not even root can read a link to itself
+	return func() {
+		if err := os.Rename(path+".kept", path); err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+func TestAReplicaWhoseOriginIsUnreadableCatchesUpBesideSoundPeers(t *testing.T) {
+	t.Parallel()
+	bubble.Run(t, bubble.Config{Replicas: 3}, func(t *testing.T, n *bubble.Network) {
+		replica := n.Replicas[0]
+		spoilOrigin(t, replica)
+		time.Sleep(2 * time.Second) // for an election
 		replica.Start()
 		replica.AwaitReady()
+	})
+}
+
+// Two marks of three would keep the ledger closed for good.
+func TestAPassingReadErrorAtMostReplicasMarksNone(t *testing.T) {
+	t.Parallel()
+	bubble.Run(t, bubble.Config{Replicas: 3}, func(t *testing.T, n *bubble.Network) {
+		mends := []func(){spoilOrigin(t, n.Replicas[0]), spoilOrigin(t, n.Replicas[1])}
+		for i, mend := range mends {
+			replica := n.Replicas[i]
+			listener, err := replica.Host.Listen(n.Genesis.Replicas[i].Address)
+			if err == nil {
+				err = ledger.Run(t.Context(), ledger.Config{Genesis: n.Genesis, KeysDir: replica.KeysDir, DataDir: replica.DataDir, Listener: listener, Network: replica.Host.Dial})
+			}
+			if mend(); !errors.Is(err, restored.ErrUnread) {
+				t.Fatalf("%s ended with %v", replica.Name, err)
+			}
+		}
+		n.Start()
 	})
 }
 

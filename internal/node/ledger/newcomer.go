@@ -74,10 +74,13 @@ func (u *unseated) dialer() transport.Dialer {
 }
 
 // nextRoster has the addresses at which a newcomer reaches the replicas of its era.
-func (u *unseated) nextRoster() []genesis.Replica {
-	roster := slices.Clone(u.awaited.To.Replicas)
-	if len(u.cfg.Ledgers) == len(roster) {
-		for seat, address := range u.cfg.Ledgers {
+func (u *unseated) nextRoster() []genesis.Replica { return u.cfg.located(u.awaited.To.Replicas) }
+
+// located returns a roster with the addresses of the settings, if those are for one of its size.
+func (cfg Config) located(roster []genesis.Replica) []genesis.Replica {
+	roster = slices.Clone(roster)
+	if len(cfg.Ledgers) == len(roster) {
+		for seat, address := range cfg.Ledgers {
 			roster[seat].Address = cmp.Or(address, roster[seat].Address)
 		}
 	}

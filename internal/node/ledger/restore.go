@@ -3,14 +3,21 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"log/slog"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/eras"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/handover"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/restored"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
@@ -78,6 +85,41 @@ func openAfresh(life context.Context, cfg Config, why error) (*node, error) {
 		return nil, err
 	}
 	return open(life, cfg)
+}
+
+// openAsRestored does as the runbook does with folders whose origin cannot be read, if the others are serving without
+// this replica. Otherwise it fails: the error may pass, and marks at several replicas would keep the ledger closed.
+func openAsRestored(ctx context.Context, cfg Config, unread error) (*unseated, error) {
+	book, settings, err := cfg.offline()
+	if err != nil || !cfg.othersServe(ctx, book.Own(), settings.Identity) {
+		return nil, unread
+	}
+	settings.Logger.Warn("counting as a restored replica until it has caught up", "why", unread)
+	if err := cfg.home().Marks().AssumeRestored(); err != nil {
+		return nil, errors.Join(unread, err)
+	}
+	return openUnseated(cfg)
+}
+
+// othersServe reports whether a majority of the replicas says that it serves, without this one.
+func (cfg Config) othersServe(ctx context.Context, g *genesis.Genesis, self ed25519.PublicKey) bool {
+	ctx, cancel := context.WithTimeout(ctx, touchTimeout)
+	defer cancel()
+	seats := handover.Dial(transport.Dialer{Proxy: cfg.Proxy, Network: cfg.Network}, cfg.located(g.Replicas)...)
+	defer seats.Close()
+	var asking sync.WaitGroup
+	var serving atomic.Int32
+	for i, seat := range seats {
+		if i != g.Roster().Seat(self) {
+			asking.Go(func() {
+				if status, _ := seat.Ledger.GetStatus(ctx, new(api.GetStatusRequest)); status.GetOpen() && status.GetLeader() != 0 {
+					serving.Add(1)
+				}
+			})
+		}
+	}
+	asking.Wait()
+	return int(serving.Load()) >= genesis.Majority(len(seats))
 }
 
 // offline returns what it takes to work on the data folder before the replica runs.

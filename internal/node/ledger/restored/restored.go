@@ -34,6 +34,9 @@ const (
 // copiedDate is that of the mark which [Folders.Check] makes. A keeper's touch changes nothing but the date.
 var copiedDate = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
 
+// ErrUnread means that a read error keeps [Folders.Check] from its answer.
+var ErrUnread = errors.New("cannot tell whether the folders were restored")
+
 // Folders are one replica's. A caller that writes to them must have locked the keys folder.
 type Folders struct{ Keys, Data string }
 
@@ -47,7 +50,7 @@ func (f Folders) Check() error {
 	keys, keysErr := f.keys().isCopy()
 	data, dataErr := f.data().isCopy()
 	if err := cmp.Or(keysErr, dataErr); err != nil {
-		return fmt.Errorf("cannot tell whether the folders were restored; if this lasts, see the runbook on restoring a machine: %w", err)
+		return fmt.Errorf("%w; if this lasts, see the runbook on restoring a machine: %w", ErrUnread, err)
 	}
 	if data = data && f.HasData(); data {
 		head, _ := floor.Read(f.Keys)
@@ -94,6 +97,17 @@ func (f Folders) Marked() bool {
 
 // Mark says that the replica may have promised more than its folders show.
 func (f Folders) Mark() error { return durable.WriteFile(filepath.Join(f.Keys, MarkName), nil, 0o600) }
+
+// AssumeRestored is for after [ErrUnread]. It marks the folders, and only then deletes the notes that cannot be read.
+func (f Folders) AssumeRestored() error {
+	err := f.Mark()
+	for _, t := range []tracer{f.keys(), f.data()} {
+		if _, unread := t.noted(); err == nil && unread != nil {
+			err = os.Remove(t.notePath())
+		}
+	}
+	return err
+}
 
 // Note follows the replica's own making or replacing of files, which would otherwise look like copying.
 // A folder that [Folders.Check] found to be a copy stays one.
