@@ -25,7 +25,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Four waits at gateways and boxes](waits-at-gateways-and-boxes.md)
 - [The timer kept an early voter from gateways that 3.1 reached](timer-kept-voters-from-gateways.md)
 - [A member that starts beside a silent replica gives no share for 5 s](member-starts-beside-a-silent-replica.md)
-- [Full disks and dead boxes hide results and receipts](full-disks-and-dead-boxes-hide-results.md)
 - [Two parties that were replaced in turn left a poll that could not be counted](replaced-parties-fail-an-open-poll.md)
 - [What liars can still do, and other leads that now have tests](what-liars-can-still-do.md)
 - [Settings that an open wide poll forbids are reported as unsettled](refused-settings-called-unsettled.md)

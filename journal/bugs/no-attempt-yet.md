@@ -5,9 +5,8 @@
 ## At the limits
 
 - 1,500 polls that closed together, with a restarted gateway and a paused ledger, did not recover in two runs of two. A third run, whose observers shared one client, did.
-- Polls whose deadline fell in a total outage failed 2.3 s after the replicas' return, where 2 are promised.
 - An observer prepares 48 polls at a time, so thousands on a dead shard hold up other polls' results.
-- A killed replica took about 40 s to be level again under load. Operators and gateways may not hear of an era while a leaver still answers.
+- A killed replica took about 40 s to be level again under load.
 - With over half of the stake dead, every new poll is refused for three days.
 - A dealing for a locked poll that takes over 10 s to reach a replica is never taken.
 
