@@ -433,6 +433,8 @@ type Job struct {
 	Edition uint32 `protobuf:"varint,300,opt,name=edition,proto3" json:"edition,omitempty"`
 	// From edition 5, until the seal: how many of its rows were refused as OverWeight, up to max_voters.
 	OverWeight uint32 `protobuf:"varint,301,opt,name=over_weight,json=overWeight,proto3" json:"over_weight,omitempty"`
+	// In a job of edition 6, until the seal: up to 256 of those rows' voter numbers. Each counts once in over_weight, and only until it has voted.
+	KeptOut []uint32 `protobuf:"varint,401,rep,packed,name=kept_out,json=keptOut,proto3" json:"kept_out,omitempty"`
 	// As its seal's Event has it. An archive's record leaves this out too.
 	GatewaysServed uint32 `protobuf:"varint,302,opt,name=gateways_served,json=gatewaysServed,proto3" json:"gateways_served,omitempty"`
 	// Likewise.
@@ -672,6 +674,13 @@ func (x *Job) GetOverWeight() uint32 {
 		return x.OverWeight
 	}
 	return 0
+}
+
+func (x *Job) GetKeptOut() []uint32 {
+	if x != nil {
+		return x.KeptOut
+	}
+	return nil
 }
 
 func (x *Job) GetGatewaysServed() uint32 {
@@ -6163,7 +6172,8 @@ var File_quorumglass_v1_records_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1cquorumglass/v1/records.proto\x12\x0equorumglass.v1\x1a\x19quorumglass/v1/eras.proto\x1a\x1aquorumglass/v1/rolls.proto\x1a\x19quorumglass/v1/rows.proto\"\xe4\t\n" +
+	"\x1cquorumglass/v1/records.proto\x12\x0equorumglass.v1\x1a\x19quorumglass/v1/eras.proto\x1a\x1aquorumglass/v1/rolls.proto\x1a\x19quorumglass/v1/rows.proto\"\x80\n" +
+	"\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -6196,7 +6206,8 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\brefusals\x18\xc8\x01 \x01(\rR\brefusals\x12\x19\n" +
 	"\aedition\x18\xac\x02 \x01(\rR\aedition\x12 \n" +
 	"\vover_weight\x18\xad\x02 \x01(\rR\n" +
-	"overWeight\x12(\n" +
+	"overWeight\x12\x1a\n" +
+	"\bkept_out\x18\x91\x03 \x03(\rR\akeptOut\x12(\n" +
 	"\x0fgateways_served\x18\xae\x02 \x01(\rR\x0egatewaysServed\x12 \n" +
 	"\vvoters_left\x18\x90\x03 \x01(\rR\n" +
 	"votersLeft\"\x8a\x02\n" +

@@ -13,6 +13,7 @@ A poll's record proves its edition, as before. So a client can demand of a poll 
 - No rule, but a promise: [replicas sign a roll's list of polls](bugs/liar-hides-a-voters-poll.md), and a voter's program demands that for a poll of edition 6.
 - [A contest says how many voters it has left](bugs/contest-size-never-falls.md), if it was requested under edition 6. `Roll.voters_left` and `Roll.ended_links` are in its record until the seal, and then the first is beside the seal.
 - [A named payment is made once](bugs/only-a-file-knew-a-payment.md), for good. The names are in a new table of the store, and `Refusal.first_leaf` leads to the first write.
+- [A voter whom the cap kept out, and who is then counted, leaves no warning](bugs/counted-voter-left-a-warning.md), in a poll that was requested under edition 6. `Job.kept_out` has them until the seal.
 
 ## Tests that changed
 

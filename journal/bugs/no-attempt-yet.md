@@ -13,7 +13,6 @@
 ## The commands
 
 - A write that is repeated after it expires can get `Expired`, though it was made.
-- A voter who is refused as `OverWeight`, and later counted, still leaves a warning.
 - `vote --change` cannot change an election's whole ballot. `vote` called a true refusal unproved beside a dead gateway.
 
 ## The pages

@@ -53,6 +53,7 @@ func (s *State) takeRows(bundle *api.Bundle, jobs []uint64) {
 			turnouts[at] = s.editTurnout(j)
 		}
 		j.turns.Add(row.Serial, row.Turn)
+		s.noteLetIn(j, row.Serial)
 		j.census.Count(turnouts[at], row, s.step.now >= j.record.ClosesMs())
 		s.step.rows = append(s.step.rows, row)
 	}
@@ -80,7 +81,7 @@ func (s *State) logRefusals(rows []*api.Row) {
 			list = &leaf.Revoked
 		case api.Reason_REASON_OVER_WEIGHT:
 			list = &leaf.OverWeight
-			s.noteOverWeight(s.open[row.Job])
+			s.noteOverWeight(s.open[row.Job], row.Serial)
 		default:
 			continue
 		}
@@ -91,13 +92,6 @@ func (s *State) logRefusals(rows []*api.Row) {
 	}
 	if len(leaf.Revoked)+len(leaf.OverWeight) > 0 {
 		s.log(&api.Event{Kind: &api.Event_Refused{Refused: leaf}})
-	}
-}
-
-// noteOverWeight has a job's seal warn. Before edition 5 that rests on its gateways, which forget at a restart.
-func (s *State) noteOverWeight(j *openJob) {
-	if s.edition >= FifthEdition && j.record.OverWeight < j.record.Spec().MaxVoters {
-		s.edit(j).OverWeight++
 	}
 }
 

@@ -287,6 +287,7 @@ func newWorld(t failer, g *genesis.Genesis) *world {
 	w := &world{commands: commands{profile: bfv.Toy, now: epoch}, t: t, genesis: g}
 	w.disk, w.reloadDisk, w.lazyDisk = newDisk(t), newDisk(t), newDisk(t)
 	w.state, w.lazy = w.disk.restore(g), w.lazyDisk.restore(g)
+	w.recordOnceDone()
 	w.apply(nil, 0)
 	return w
 }
