@@ -50,6 +50,11 @@ func (c *Client) deliver(ctx context.Context, data []byte, stub ballot.Stub, to 
 	for {
 		d := &delivery{confirmed: confirmed, client: c, data: data, stub: stub, route: to, urls: c.URLsOf(to), trace: trace, tickets: kept, reports: make(chan report, reportsPerAnswer)}
 		receipt, err := d.run(ctx)
+		if trace.Confirm != nil && !stub.IsNotice() && !errors.Is(err, errRerouted) {
+			if doubt := d.awaitConfirmation(ctx, receipt != nil); doubt != nil {
+				return nil, doubt
+			}
+		}
 		// A notice never gives up, since the voter's look-ups say that it is being given.
 		if !errors.Is(err, errRerouted) && (!stub.IsNotice() || sleep.For(ctx, time.Second) != nil) {
 			return receipt, err
@@ -156,6 +161,27 @@ func (d *delivery) run(ctx context.Context) (*api.Receipt, error) {
 		}
 	}
 	return nil, client.Interrupted(ctx, d.lastErr)
+}
+
+// awaitConfirmation comes before any verdict on a ballot whose poll was guessed. A stub alone can fetch an old
+// receipt, or a refusal, from a poll that the voter did not mean. A refusal lets nobody think that they have voted,
+// so it does not wait for ever on a gateway that withholds its list.
+func (d *delivery) awaitConfirmation(ctx context.Context, isReceipt bool) error {
+	if d.confirmed == nil || (!isReceipt && ctx.Err() != nil) {
+		return nil
+	}
+	var enough <-chan time.Time
+	if !isReceipt {
+		enough = time.After(client.GraveWait)
+	}
+	select {
+	case <-enough:
+		return nil
+	case err := <-d.confirmed:
+		return err
+	case <-ctx.Done():
+		return client.Interrupted(ctx, d.lastErr)
+	}
 }
 
 func (d *delivery) rerouted() bool { return !slices.Equal(d.urls, d.client.URLsOf(d.route)) }
