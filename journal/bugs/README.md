@@ -784,6 +784,8 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A box checked spare shares after a member had hung up](spare-checked-after-a-hang-up.md)
 - [The lab could not start many hundreds of operators on far links](lab-starts-operators-one-by-one.md)
 - [Nodes could outgrow the memory that their units allow](nodes-outgrow-their-units.md)
+- [A vote got the receipt of a motion that had ended](old-receipt-for-a-new-motion.md)
+- [The module closed only some of an election's contests](module-closed-half-an-election.md)
 
 ## Reviews of the fixes
 

@@ -95,3 +95,22 @@ func TestTheModuleReleasesAWidePollAndWritesSkips(t *testing.T) {
 		await organiser.release(poll.id);
 		assert.deepEqual((await network.result(poll.id)).questions[1].winners, ["n89"]);`)
 }
+
+// A turnout leaves out a member who was moved, and the ledger's "everybody has voted" does not.
+func TestTheModuleClosesNoContestEarlyIfOneHasLostAMember(t *testing.T) {
+	inBrowser(t)
+	n := startNetwork(t, "toy", 3, 2)
+	n.organise(t, n.gateway, false, fmt.Sprintf(moduleVoters, n.Genesis.ID())+`
+		const voters = [..."NNSS"].map((group) => ({ group }));
+		const roll = await organiser.roll(await organiser.createRoll({ voters, groups: ["N", "S"] }));
+		const contests = ["N", "S"].map((title) => ({ title, for: { Group: title }, questions: [{ options: ["Ada", "Bram"], seats: 1 }] }));
+		const { polls } = await roll.createElection({ ...shared, earliestCloseMs: undefined, title: "Board", voters, contests }, { save() {} });
+		await roll.move(0, "S", { voters });
+		voters[0] = { group: "S" };
+		for (const [place, voter] of voters.entries()) await cast(polls[voter.group === "S" ? 1 : 0], roll.issue(place, voter).pass, [0]);
+
+		const election = await organiser.election(polls[0]);
+		while ((await election.statuses()).some(({ voted, voters }) => voted < voters)) await new Promise((resolve) => setTimeout(resolve, 100));
+		await assert.rejects(election.close(), /"N".*nothing was changed/);
+		assert.deepEqual((await election.statuses()).map(({ moves }) => moves.length), [0, 0]);`)
+}

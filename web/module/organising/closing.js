@@ -3,11 +3,12 @@
 import { firstRollFrom, isProxy, laterRollFrom } from "../net/rolls.js";
 import { checkClock, writeLifetimeMs } from "../net/write.js";
 import { checked, Refusal } from "../refusal.js";
-import { statusOf } from "./progress.js";
+import { progressOf } from "./progress.js";
 
 /** @import { Retrying } from "../quorumglass.js" */
 /** @import { Status } from "../organiser.js" */
 /** @import { Call } from "../net/rolls.js" */
+/** @import { Progress } from "./progress.js" */
 /** @import { Writer } from "./writer.js" */
 
 const dayMs = 86_400_000;
@@ -27,14 +28,14 @@ export function defaultLatestClose({ opensMs = 0, closesMs }) {
 
 /**
  * Moves the close to the time that choose gives, if any. If another move comes first, choose is asked again.
- * @type {(writer: Writer, id: number, choose: (status: Status) => Promise<number | false>, options?: Retrying) => Promise<number>}
+ * @type {(writer: Writer, id: number, choose: (status: Status, isFull: boolean) => Promise<number | false>, options?: Retrying) => Promise<number>}
  */
 async function move(writer, id, choose, options) {
   await checkClock(writer.network, options);
   for (let turn = 0; ; turn++) {
-    const status = await statusOf(writer, id, options);
+    const { status, isFull } = await progressOf(writer, id, options);
     if (status.failure) throw Object.assign(new Refusal("PollFailed", `poll ${id} failed: ${status.failure}`), { failure: status.failure });
-    const closesMs = await choose(status);
+    const closesMs = await choose(status, isFull);
     if (!closesMs) return status.closesMs;
     try {
       await writer.settle(writer.sign({ move: { job: id, number: status.moves.length + 1, closesMs } }), options);
@@ -83,22 +84,22 @@ async function arrivalFrom(call) {
 
 /**
  * A poll that names no earliest close keeps to the one that its voters were last told. Before edition 5 the ledger does not see to that.
- * @type {(writer: Writer, status: Status, options?: Retrying) => Promise<void>}
+ * @type {(writer: Writer, progress: Progress, options?: Retrying) => Promise<void>}
  */
-async function checkExtension(writer, { id, voted, voters, closesMs }, options) {
+async function checkExtension(writer, { status: { id, closesMs }, isFull }, options) {
   const specFrom = async (/** @type {Call} */ call) => {
     const response = await call("GetJob", { id, withProof: true, atLeast: "STAGE_VOTING" });
     return checked(() => writer.network.evidence.record(id, response)).requested.spec;
   };
   const { earliestCloseMs, changes, rollBeginsEmpty } = await writer.read(specFrom, options);
-  if (earliestCloseMs || (voted >= voters && !changes && !rollBeginsEmpty)) return;
+  if (earliestCloseMs || (isFull && !changes && !rollBeginsEmpty)) return;
   throw new Refusal("InvalidJob", `voters were promised that poll ${id} stays open until ${new Date(closesMs).toISOString()}`);
 }
 
-/** Says why the ledger would refuse to bring a close forward. @type {(status: Status, spec: any, soonMs: number) => void} */
-export function checkEarlyClose({ voted, voters, closesMs }, { minBallots, earliestCloseMs = closesMs, changes, rollBeginsEmpty }, soonMs) {
+/** Says why the ledger would refuse to bring a close forward. @type {(progress: Progress, spec: any, soonMs: number) => void} */
+export function checkEarlyClose({ status: { voted, closesMs }, isFull }, { minBallots, earliestCloseMs = closesMs, changes, rollBeginsEmpty }, soonMs) {
   if (voted < minBallots) throw new Refusal("InvalidJob", `it has ${voted} of the ${minBallots} ballots that it needs, so nothing was changed`);
-  if (soonMs >= Number(earliestCloseMs) || (voted >= voters && !changes && !rollBeginsEmpty)) return;
+  if (soonMs >= Number(earliestCloseMs) || (isFull && !changes && !rollBeginsEmpty)) return;
   throw new Refusal("InvalidJob", `voters were promised that it stays open until ${new Date(Number(earliestCloseMs)).toISOString()}, so nothing was changed`);
 }
 
@@ -112,9 +113,9 @@ export async function closeNow(writer, id, options) {
   const believed = latest - earliest > marginsMs[1] ? [earliest, latest] : [earliest];
   /** @type {(leads: number[]) => Promise<number>} */
   const attempt = ([lead, ...longer]) => {
-    const soon = async (/** @type {Status} */ status) => {
+    const soon = async (/** @type {Status} */ status, /** @type {boolean} */ isFull) => {
       const soonMs = () => Math.ceil(performance.now() + lead);
-      if (status.moves.length > 0 && soonMs() < status.closesMs) await checkExtension(writer, status, options);
+      if (status.moves.length > 0 && soonMs() < status.closesMs) await checkExtension(writer, { status, isFull }, options);
       return soonMs() < status.closesMs && soonMs();
     };
     return move(writer, id, soon, options).catch((error) => (error.reason === "InvalidJob" && longer.length > 0 ? attempt(longer) : Promise.reject(error)));

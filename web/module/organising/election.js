@@ -9,11 +9,12 @@ import { checkEarlyClose, closeNow, extend, noticeMs } from "./closing.js";
 import { inContest } from "./contests.js";
 import { neverOpened, withOutlived } from "../election/outlived.js";
 import { checkPaper, endedOf, withPaper } from "./paper.js";
-import { listingFrom, statusOf, watch } from "./progress.js";
+import { listingFrom, progressOf, statusOf, watch } from "./progress.js";
 
 /** @import { Retrying } from "../quorumglass.js" */
 /** @import { Organiser, Status } from "../organiser.js" */
 /** @import { Message } from "../election/election.js" */
+/** @import { Progress } from "./progress.js" */
 /** @import { Writer } from "./writer.js" */
 /** @typedef {{id: number, nonce?: string, requested: {spec: any, requester: string, timeMs: string}, stage: string, moves: object[], keyed?: object, final?: {failure?: string}}} Proved a poll's record */
 
@@ -123,17 +124,16 @@ export class LaunchedElection {
 
   /** @param {Retrying} [options] */
   async #launched(options) {
-    const statuses = await this.statuses(options);
-    return this.#contests.flatMap((contest, place) => (statuses[place] ? { ...contest, status: statuses[place] } : []));
+    return each(this.#contests.filter(({ id }) => id), async (contest) => ({ ...contest, ...(await progressOf(this.#writer, contest.id, options)) }));
   }
 
   /**
    * Changes no contest if the record of any shows that it would refuse. Otherwise it tries them all, and then throws the first error.
-   * @type {(atMs: number, check: (status: Status, spec: any) => void, change: (id: number) => Promise<unknown>, options?: Retrying) => Promise<number>}
+   * @type {(atMs: number, check: (progress: Progress, spec: any) => void, change: (id: number) => Promise<unknown>, options?: Retrying) => Promise<number>}
    */
   async #steer(atMs, check, change, options) {
     const open = (await this.#launched(options)).filter(({ status }) => ["Drawing", "KeyGen", "Voting"].includes(status.stage) && atMs < status.closesMs);
-    for (const { title, status, spec } of open) await inContest(title, async () => check(status, spec));
+    for (const contest of open) await inContest(contest.title, async () => check(contest, contest.spec));
     const outcomes = await Promise.allSettled(open.map(({ title, id }) => inContest(title, () => change(id))));
     for (const outcome of outcomes) if (outcome.status === "rejected") throw outcome.reason;
     return open.length;
@@ -141,7 +141,7 @@ export class LaunchedElection {
 
   /** @type {(closesMs: number, options?: Retrying) => Promise<void>} */
   async extend(closesMs, options) {
-    const check = (/** @type {Status} */ status, /** @type {any} */ spec) => {
+    const check = (/** @type {Progress} */ { status }, /** @type {any} */ spec) => {
       const latest = Number(spec.latestCloseMs ?? spec.closesMs);
       if (!(closesMs >= status.closesMs && closesMs <= latest)) throw new Refusal("InvalidJob", `it can close from ${new Date(status.closesMs).toISOString()} to ${new Date(latest).toISOString()}, so nothing was changed`);
     };
@@ -151,7 +151,7 @@ export class LaunchedElection {
   /** @param {Retrying} [options] */
   async close(options) {
     const soonMs = Date.now() + noticeMs;
-    await this.#steer(soonMs, (status, spec) => checkEarlyClose(status, spec, soonMs), (id) => closeNow(this.#writer, id, options), options);
+    await this.#steer(soonMs, (progress, spec) => checkEarlyClose(progress, spec, soonMs), (id) => closeNow(this.#writer, id, options), options);
   }
 
   /** @param {Retrying} [options] */

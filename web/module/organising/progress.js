@@ -11,27 +11,36 @@ import { shutOutOf } from "../seal.js";
 /** @import { Call } from "../net/rolls.js" */
 /** @import { Writer } from "./writer.js" */
 
-/** The later of two gateways' records, since either may leave the last events out. @type {(writer: Writer, id: number, options?: Retrying) => Promise<Status>} */
-export function statusOf(writer, id, options) {
-  const ask = (/** @type {Call} */ call) => statusFrom(call, writer, id);
-  const latest = async () => (await writer.readTwo(ask, options)).reduce((a, b) => (isLaterThan(b, a) ? b : a));
+/** @typedef {{status: Status, isFull: boolean}} Progress A poll is full if the ledger takes everybody to have voted. */
+
+/** The later of two gateways' records, since either may leave the last events out. @type {(writer: Writer, id: number, options?: Retrying) => Promise<Progress>} */
+export function progressOf(writer, id, options) {
+  const ask = (/** @type {Call} */ call) => progressFrom(call, writer, id);
+  const latest = async () => (await writer.readTwo(ask, options)).reduce((a, b) => (isLaterThan(b.status, a.status) ? b : a));
   return inPresentEra(writer.network, latest, options);
 }
 
+/** @type {(writer: Writer, id: number, options?: Retrying) => Promise<Status>} */
+export const statusOf = async (writer, id, options) => (await progressOf(writer, id, options)).status;
+
 /**
  * The latest record costs a call to every replica. One of at least some stage costs one.
- * @type {(call: Call, writer: Writer, id: number, stage?: string) => Promise<Status>}
+ * @type {(call: Call, writer: Writer, id: number, stage?: string) => Promise<Progress>}
  */
-async function statusFrom(call, writer, id, stage) {
+async function progressFrom(call, writer, id, stage) {
   const response = await call("GetJob", { id, withProof: true, atLeast: stage && `STAGE_${stage.toUpperCase()}` });
   const record = checked(() => writer.network.evidence.record(id, response));
   const { spec } = record.requested;
-  return {
-    ...listed({ ...record, roll: record.final ? undefined : response.job?.roll, turnout: (record.final ?? response.job)?.turnout }),
-    roll: Number(spec.roll ?? id),
-    moves: movesOf(record),
-    ...(record.sealed && shutOutOf(record) && { shutOut: true }),
-  };
+  const job = { ...record, roll: record.final ? undefined : response.job?.roll, turnout: (record.final ?? response.job)?.turnout };
+  const status = { ...listed(job), roll: Number(spec.roll ?? id), moves: movesOf(record), ...(record.sealed && shutOutOf(record) && { shutOut: true }) };
+  return { status, isFull: isFull(job) };
+}
+
+/** Unlike a turnout, this counts those who have left or were moved out, and wants a contest to have been counted since the roll last changed. @param {any} job */
+function isFull({ requested: { spec }, roll = {}, turnout: { ballots = 0 } = {} }) {
+  if (!spec.electorate) return ballots >= (roll.size ?? spec.rollSize ?? spec.maxVoters);
+  const { size, rollRevision = 0 } = roll.electorate ?? { size: spec.electorate.size, rollRevision: spec.rollRevision };
+  return ballots >= size && Number(rollRevision) === Number(roll.revision ?? 0);
 }
 
 /** @type {(job: any) => Listed} */
@@ -58,7 +67,7 @@ export async function* watch(writer, id, options) {
   for await (const items of followAgenda(writer.network, last.roll, options)) {
     const said = items.find((item) => item.id === id)?.stage;
     const stage = ["Drawing", "KeyGen", "Voting", "Decrypting"].find((name) => name === said) ?? "Complete";
-    const seen = await writer.read((call) => statusFrom(call, writer, id, stage), options, turn++);
+    const { status: seen } = await writer.read((call) => progressFrom(call, writer, id, stage), options, turn++);
     const next = hasEnded(seen) ? await statusOf(writer, id, options) : seen;
     if (isLaterThan(last, next) || JSON.stringify(next) === JSON.stringify(last)) continue;
     yield (last = next);
