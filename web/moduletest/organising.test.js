@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { inContest } from "../module/organising/contests.js";
 import { detailsFor } from "../module/organising/details.js";
 import { toHex } from "../module/bytes.js";
 import { getPublicKey } from "../module/crypto/signature.js";
@@ -85,4 +86,9 @@ test("a wide poll's shares are asked for with its number, and its total without"
   const call = (_, request) => Promise.reject(new Refusal("Unavailable", `${asked.push(request)}`));
   await assert.rejects(fetchToOpen(record, "toy", call), { reason: "Unavailable" });
   assert.equal(JSON.stringify(asked), `[{"hashes":["total"]},{"hashes":["share"],"job":7}]`);
+});
+
+test("a timeout in a contest is still the caller's own", async () => {
+  const timeout = new DOMException("too slow", "TimeoutError");
+  await assert.rejects(inContest("President", () => Promise.reject(timeout)), (error) => error === timeout);
 });

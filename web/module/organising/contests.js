@@ -40,7 +40,8 @@ export async function inContest(title, work) {
   try {
     return await work();
   } catch (error) {
-    throw error instanceof Error ? Object.assign(error, { message: `"${title}": ${error.message}` }) : error;
+    // A signal's reason is the caller's own, and its message cannot be set.
+    throw error instanceof Error && !(error instanceof DOMException) ? Object.assign(error, { message: `"${title}": ${error.message}` }) : error;
   }
 }
 
