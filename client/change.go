@@ -42,11 +42,10 @@ type sequel struct {
 
 func (r *StandingRoll) change(ctx context.Context, e edit) error {
 	return r.following(ctx, func(roll *organising.VoterRoll) error {
-		unsealed, err := r.unsealedPolls(ctx)
+		open, closed, err := r.pollsToPlanBy(ctx, e)
 		if err != nil {
 			return err
 		}
-		open, closed := unsealed.byClose()
 		change, err := e.plan(roll, open)
 		if err != nil {
 			return err
@@ -72,6 +71,25 @@ func (r *StandingRoll) change(ctx context.Context, e edit) error {
 		}
 		return err
 	})
+}
+
+// pollsToPlanBy first waits for the seal of any weighted poll that has closed, if there is a new list. Until
+// then weight can still vote in it, and it may even be open, since this computer's clock may be fast.
+func (r *StandingRoll) pollsToPlanBy(ctx context.Context, e edit) (open openPolls, closed []uint64, _ error) {
+	for awaited := map[uint64]bool{}; ; {
+		unsealed, err := r.unsealedPolls(ctx)
+		open, closed = unsealed.byClose()
+		at := slices.IndexFunc(unsealed, func(job *api.Job) bool {
+			return slices.Contains(closed, job.Id) && !job.Spec().GetUnweighted() && !awaited[job.Id]
+		})
+		if err != nil || e.list == nil || at < 0 {
+			return open, closed, err
+		}
+		awaited[unsealed[at].Id] = true
+		if err := election.AwaitSeals(ctx, r.network.client(), []uint64{unsealed[at].Id}); err != nil {
+			return nil, nil, err
+		}
+	}
 }
 
 // attachedTo uses the field that a saved request has for its details.

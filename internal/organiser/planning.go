@@ -82,15 +82,15 @@ func (d *Desk) electionsAmong(ctx context.Context, unsealed []*api.Job) (electio
 	return election.FindUnderWay(ctx, c, unsealed)
 }
 
-// awaitSeals does nothing for a plan that ends no link.
+// awaitSeals does nothing for a plan that ends no link, and gives out no weight in a poll that it took for closed. This computer's clock may be fast.
 func (d *Desk) awaitSeals(ctx context.Context, plan rollchange.Plan, unsealed []rollchange.OpenPoll) error {
 	var closed []uint64
 	for _, p := range unsealed {
-		if p.HasClosed && p.Number != 0 {
+		if a := plan.Amendment; p.HasClosed && p.Number != 0 && (a.Left+a.Renewed > 0 || (len(a.Members) > 0 && !p.Spec.GetUnweighted())) {
 			closed = append(closed, p.Number)
 		}
 	}
-	if closed == nil || plan.Amendment.Left+plan.Amendment.Renewed == 0 {
+	if closed == nil {
 		return nil
 	}
 	c, err := d.connect()

@@ -154,7 +154,7 @@ export async function openPollsOf(writer, requester, roll, options) {
 }
 
 /**
- * Comes before a change that ends links, and returns once those of a roll's polls that have closed are sealed.
+ * Comes before a change that ends links or gives out weight, and returns once those of a roll's polls that have closed are sealed.
  * Until then a ballot that came in time may be on its way, and the ledger would refuse it as Revoked.
  * @type {(writer: Writer, unsealed: Pick<OpenPoll, "id" | "stage" | "closesMs">[], options?: Retrying) => Promise<void>}
  */
@@ -165,7 +165,7 @@ export async function awaitSeals(writer, unsealed, options) {
       for await (const status of watch(writer, id, options)) if (!awaitsSeal(status)) break;
     } catch (error) {
       if (error instanceof Refusal && error.reason === "NotFound") continue;
-      throw new Refusal("TooEarly", `poll ${id} has closed, and is still counting ballots that came in time, so no link was ended; try again in a minute`);
+      throw new Refusal("TooEarly", `poll ${id} has closed, and is still counting ballots that came in time, so the roll was not changed; try again in a minute`);
     }
   }
 }

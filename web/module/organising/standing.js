@@ -288,14 +288,29 @@ export class StandingRoll {
   async #change(plan, options, list, seat) {
     const { book, writer } = this.#desk;
     await book.change(async (roll) => {
-      const unsealed = await this.#unsealedPolls(options);
-      const open = unsealed.filter(({ closesMs }) => Date.now() < closesMs);
+      const { unsealed, open } = await this.#pollsToPlanBy(Boolean(list), options);
       const change = await plan(roll, open);
       const sizes = this.#sizesAfter(roll, change ? rollAfter(roll, change) : roll, contestsAmong(open), list, seat);
       if (!change) return book.pay(sizes, options).then(() => false);
       if (change.generations) await awaitSeals(writer, unsealed, options);
       return { ...change, sequel: { ...change.sequel, sizes, seat } };
     }, options);
+  }
+
+  /**
+   * First waits for the seal of any weighted poll that has closed, if there is a new list. Until then weight can still vote in it,
+   * and it may even be open, since this device's clock may be fast.
+   * @type {(hasList: boolean, options?: Retrying) => Promise<{unsealed: OpenPoll[], open: OpenPoll[]}>}
+   */
+  async #pollsToPlanBy(hasList, options) {
+    for (const awaited = new Set(); ; ) {
+      const unsealed = await this.#unsealedPolls(options);
+      const open = unsealed.filter(({ closesMs }) => Date.now() < closesMs);
+      const closed = unsealed.find((poll) => !open.includes(poll) && !poll.spec.unweighted && !awaited.has(poll.id));
+      if (!hasList || !closed) return { unsealed, open };
+      awaited.add(closed.id);
+      await awaitSeals(this.#desk.writer, [closed], options);
+    }
   }
 
   /** With no whole list, it only confirms the sizes that were right before. @type {(before: Roll, after: Roll, contests: OpenPoll[], list?: Terms[], seat?: Seat) => Sizes} */

@@ -8,12 +8,12 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
-// AwaitSeals comes before a change that ends links, and is given the roll's unsealed polls that have closed. Until
+// AwaitSeals comes before a change that ends links or gives out weight, and is given the roll's unsealed polls that have closed. Until
 // one is sealed, a ballot that came in time may be on its way, and the ledger would refuse it as Revoked.
 func AwaitSeals(ctx context.Context, c *client.Client, closed []uint64) error {
 	for _, id := range closed {
 		if !awaitSeal(ctx, c, id) {
-			return api.Refuse(api.Reason_REASON_TOO_EARLY, "poll %d has closed, and is still counting ballots that came in time, so no link was ended; try again in a minute", id)
+			return api.Refuse(api.Reason_REASON_TOO_EARLY, "poll %d has closed, and is still counting ballots that came in time, so the roll was not changed; try again in a minute", id)
 		}
 	}
 	return nil
