@@ -12,4 +12,4 @@
 
 **Cost.** An audit that fails for another reason, just as its client learns of an era, is tried once more.
 
-**Test.** `TestAnAuditBeginsAgainInANewEra`. `TestBugAQuoteFromBeforeARosterGrewIsRefused` fails, as expected.
+**Test.** `TestAnAuditBeginsAgainInANewEra`. The refused quote [is mended](price-rose-after-its-quote.md).

@@ -22,6 +22,20 @@ func inLine(spec *api.JobSpec, refusal error) *api.JobSpec {
 	return patient
 }
 
+// requestAtQuote asks once more, at a new quote, if the price has risen since the first. That keeps to any fee and charge that the caller has set.
+func (c *Client) requestAtQuote(ctx context.Context, spec *api.JobSpec, sign func(*api.JobSpec) ([]byte, error)) (id uint64, err error) {
+	for range 2 {
+		quote, unquoted := c.Quote(ctx, spec)
+		if unquoted != nil {
+			return 0, unquoted
+		}
+		if id, err = c.settleRequest(ctx, quote.Spec, sign); api.ReasonOf(err) != api.Reason_REASON_UNDERPAID {
+			break
+		}
+	}
+	return id, err
+}
+
 // settleRequest asks once more if the line has grown long since the quote. It does so only after a refusal that is final, and so cannot pay twice.
 func (c *Client) settleRequest(ctx context.Context, spec *api.JobSpec, sign func(*api.JobSpec) ([]byte, error)) (uint64, error) {
 	request, err := sign(spec)

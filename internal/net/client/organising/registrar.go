@@ -23,13 +23,11 @@ var ErrNotRegistrar = errors.New("this key is not the registrar")
 
 // RequestAsRegistrar is [Client.Request] for a poll with a registrar of its own, which [RegistrarIn] finds again. Its nonce says that it [GoesByPlace].
 func (c *Client) RequestAsRegistrar(ctx context.Context, key ed25519.PrivateKey, spec *api.JobSpec, details *api.Details) (uint64, error) {
-	quote, err := c.Quote(ctx, spec)
-	if err != nil {
-		return 0, err
-	}
 	nonce := marked(key, records.NewNonce(), markByPlace)
-	quote.Spec.Registrar = DeriveRegistrar(key, nonce[:]).Public().(ed25519.PublicKey)
-	return c.settleRequest(ctx, quote.Spec, func(spec *api.JobSpec) ([]byte, error) { return c.SignDescribed(ctx, key, spec, details, nonce) })
+	return c.requestAtQuote(ctx, spec, func(spec *api.JobSpec) ([]byte, error) {
+		spec.Registrar = DeriveRegistrar(key, nonce[:]).Public().(ed25519.PublicKey)
+		return c.SignDescribed(ctx, key, spec, details, nonce)
+	})
 }
 
 // DeriveRegistrar returns the registrar of its own that an organiser's request with this nonce has.

@@ -23,14 +23,11 @@ func (c *Client) Request(ctx context.Context, key ed25519.PrivateKey, spec *api.
 
 // RequestWithDetails is [Client.Request] for a spec that [Describe] has given details.
 func (c *Client) RequestWithDetails(ctx context.Context, key ed25519.PrivateKey, spec *api.JobSpec, details []byte) (uint64, error) {
+	request := c.settleRequest
 	if spec.GetFee() == 0 || spec.Committee == 0 || spec.Threshold == 0 || spec.KeygenWindowMs == 0 || spec.DecryptWindowMs == 0 {
-		quote, err := c.Quote(ctx, spec)
-		if err != nil {
-			return 0, err
-		}
-		spec = quote.Spec
+		request = c.requestAtQuote
 	}
-	return c.settleRequest(ctx, spec, func(spec *api.JobSpec) ([]byte, error) {
+	return request(ctx, spec, func(spec *api.JobSpec) ([]byte, error) {
 		request, err := c.SignRequest(ctx, key, spec)
 		if err != nil {
 			return nil, err

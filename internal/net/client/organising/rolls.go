@@ -213,11 +213,7 @@ func (c *Client) RequestOnRoll(ctx context.Context, payer, registrar ed25519.Pri
 
 // RequestDescribedOnRoll is for a poll whose options may have details. [Describe] must have named them in the spec.
 func (c *Client) RequestDescribedOnRoll(ctx context.Context, payer, registrar ed25519.PrivateKey, roll *VoterRoll, spec *api.JobSpec, details *api.Details) (uint64, error) {
-	quote, err := c.QuoteOnRoll(ctx, roll, spec)
-	if err != nil {
-		return 0, err
-	}
-	return c.settleRequest(ctx, quote.Spec, func(spec *api.JobSpec) ([]byte, error) {
+	return c.requestAtQuote(ctx, c.OnRoll(roll, spec), func(spec *api.JobSpec) ([]byte, error) {
 		return c.SignOnRoll(ctx, payer, registrar, spec, details, records.NewNonce())
 	})
 }

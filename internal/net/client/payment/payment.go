@@ -47,7 +47,7 @@ func (e RefusedError) Unwrap() error { return e.Refusal }
 // The note keeps a write that was made, so calling again pays nothing: the caller forgets it once it has acted on the outcome.
 //
 // Sign may be nil if the note has a write, which is then only settled. It is called once more if its write is refused
-// as NetworkFull: the line of requests may have grown long since its quote, and a new quote then agrees to wait.
+// as NetworkFull or Underpaid: the line of requests may have grown long since its quote, or the price have risen. It must then quote again, within any limit that the payer has set.
 func Once(ctx context.Context, note Note, settle Settle, sign Sign) (uint64, error) {
 	if write := note.Saved(); write != nil {
 		number, signAnew, err := try(ctx, note, settle, write)
@@ -56,7 +56,8 @@ func Once(ctx context.Context, note Note, settle Settle, sign Sign) (uint64, err
 		}
 	}
 	number, err := signAndTry(ctx, note, settle, sign)
-	if refused, ok := errors.AsType[RefusedError](err); ok && api.ReasonOf(refused) == api.Reason_REASON_NETWORK_FULL {
+	refused, _ := errors.AsType[RefusedError](err)
+	if reason := api.ReasonOf(refused.Refusal); reason == api.Reason_REASON_NETWORK_FULL || reason == api.Reason_REASON_UNDERPAID {
 		return signAndTry(ctx, note, settle, sign)
 	}
 	return number, err

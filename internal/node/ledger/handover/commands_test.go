@@ -7,10 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/payment"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/handover"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
@@ -48,15 +49,28 @@ func TestAnAuditBeginsAgainInANewEra(t *testing.T) {
 	})
 }
 
-func TestBugAQuoteFromBeforeARosterGrewIsRefused(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+// A memo keeps a payment in memory.
+type memo struct{ write []byte }
+
+func (m *memo) Saved() []byte                                { return m.write }
+func (m *memo) Save(write []byte) error                      { m.write = write; return nil }
+func (m *memo) Refused(context.Context, error) (bool, error) { return true, m.Save(nil) }
+
+func TestAPollIsQuotedAgainOnceTheRosterHasGrown(t *testing.T) {
 	bubble.Run(t, bubble.Config{Genesis: func(g *genesis.Genesis) { g.MemberCharge = 1000 }}, func(t *testing.T, n *bubble.Network) {
-		quote := must(organising.New(n.Client).Quote(n.Context(), n.Spec(time.Hour)))
+		c := organising.New(n.Client)
+		old := must(c.Quote(n.Context(), n.Spec(time.Hour)))
 		n.PrepareWish(handover.Wish{Signers: 2}, 2, 3).Begin()
 		start(n.Replicas...)
-		if _, err := organising.New(n.Client).Request(n.Context(), n.Treasury, quote.Spec); err != nil {
+		if _, err := c.Request(n.Context(), n.Treasury, old.Spec); api.ReasonOf(err) != api.Reason_REASON_UNDERPAID {
+			t.Errorf("a request that accepts only the old charge got %v", err)
+		}
+		quotes := []*organising.Quote{old, must(c.Quote(n.Context(), n.Spec(time.Hour)))}
+		_, err := payment.Once(n.Context(), new(memo), c.Settle, func() ([]byte, error) {
+			defer func() { quotes = quotes[1:] }()
+			return c.SignRequest(n.Context(), n.Treasury, quotes[0].Spec)
+		})
+		if err != nil {
 			t.Error(err)
 		}
 	})
