@@ -19,6 +19,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Gateways that lag get more requests, and so lag more](lag-feeds-itself.md)
 - [Replicas that restart together can take over 2 s to serve, and voters in line are lost](slow-restart-loses-voters.md)
 - [Shares were put off in a rush that was no overload](shares-put-off-without-an-overload.md)
+- [Dealings were given up while they crossed a thin link](dealings-on-thin-links.md)
 - [An election takes the key window of a late draw](election-after-a-late-draw.md)
 - [Replicas that stop applying can have the members of a short window blamed](lag-blames-a-short-window.md)
 - [A lying box beside a dead one has live members named](lying-box-shows-false-service.md)

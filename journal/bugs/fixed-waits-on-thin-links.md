@@ -17,8 +17,8 @@
 **Cost.** A peer whose disk hangs holds a round of repair for 5 s before it is shunned, and one that trickles for 30. A liar that trickles can hold a relayed read on which the others do not agree for up to 10 minutes, if its caller stays. A paused replica can log a beat 3 s late, and not 1.
 
 **Open.** A gateway checks an answer whole before it passes it on, and a client leaves one that is silent for 30 s. Reports of progress would mend that for Go, but browsers cannot see them, and they would have to cross keepers' proxies. It was not tried.
-A replica works on one write for 30 s, which includes sending its dealing to the peers. And a push that has all gone into buffers seems to stand still, and is ended after 15 s: on the lab's links, a dealing that took 13 s arrived, and one of 15 s never did. To lift both would take reports of progress on every push, and let each write hold its memory for minutes. It was not tried.
+Dealings between replicas and boxes [have been mended since](dealings-on-thin-links.md).
 By reading only: a read that somebody waits for still goes to further peers while the first moves, so that no liar can hold it up.
 
 **Tests.** In `lab/bubble`: `TestAGatewayRelaysAReadOverAThinLink`, `TestAGatewayRelaysAProvedReadOverAThinLink`, `TestAReplicaFetchesABlobOverAThinLink`, `TestAReplicaOnAThinLinkRepairsEachBlobFromOnePeer` and `TestAGatewayWhoseBeatsAreAnsweredLateKeepsThem`. In `operator`: `TestAHandInIsGivenUpOnlyIfItStandsStill`.
-`TestBugAClientLeavesAGatewayThatIsStillFetching` and `TestBugAReplicaGivesUpADealingThatItIsStillSending` are expected to fail.
+`TestBugAClientLeavesAGatewayThatIsStillFetching` is expected to fail.

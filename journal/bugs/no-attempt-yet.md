@@ -8,7 +8,6 @@
 - An observer prepares 48 polls at a time, so thousands on a dead shard hold up other polls' results.
 - A killed replica took about 40 s to be level again under load.
 - With over half of the stake dead, every new poll is refused for three days.
-- A dealing for a locked poll that takes over 10 s to reach a replica is never taken.
 
 ## The commands
 

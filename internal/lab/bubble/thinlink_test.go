@@ -145,17 +145,17 @@ func TestAGatewayWhoseBeatsAreAnsweredLateKeepsThem(t *testing.T) {
 	})
 }
 
-// dealOverThinLinks has each replica need some time to send a dealing to another. Only one member deals.
-func dealOverThinLinks(t *testing.T, takes time.Duration) {
-	bubble.Run(t, withLargeDealings(2), func(t *testing.T, n *bubble.Network) {
-		_, size := newDealing(n, false)
+// dealOverThinLink has one member deal, once thin has been given a dealing's size.
+func dealOverThinLink(t *testing.T, config bubble.Config, locked bool, thin func(n *bubble.Network, size int)) {
+	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
+		_, size := newDealing(n, locked)
 		time.Sleep(5 * time.Second)
 		for _, node := range n.Operators[1:] {
 			node.Kill()
 		}
-		thinLink(n, n.Replicas[0], size, takes)
+		thin(n, size)
 		spec := n.Spec(time.Hour)
-		spec.KeygenWindowMs = (10 * time.Minute).Milliseconds()
+		spec.KeygenWindowMs, spec.LockKey = (10 * time.Minute).Milliseconds(), organising.AskForLock(locked)
 		id := must(organising.New(n.Client).Request(n.Context(), n.Treasury, spec))
 		n.Await(func(ctx context.Context) error {
 			job, err := n.Client.Job(ctx, id)
@@ -167,14 +167,40 @@ func dealOverThinLinks(t *testing.T, takes time.Duration) {
 	})
 }
 
-func TestAReplicaSendsADealingOverAThinLink(t *testing.T) {
-	t.Parallel()
-	dealOverThinLinks(t, 6*time.Second)
+func betweenReplicas(takes time.Duration) func(*bubble.Network, int) {
+	return func(n *bubble.Network, size int) { thinLink(n, n.Replicas[0], size, takes) }
 }
 
-func TestBugAReplicaGivesUpADealingThatItIsStillSending(t *testing.T) {
+func TestAReplicaSendsADealingOverAThinLink(t *testing.T) {
+	t.Parallel()
+	dealOverThinLink(t, withLargeDealings(2), false, betweenReplicas(6*time.Second))
+}
+
+func TestABoxKeepsToADealingThatItIsStillSending(t *testing.T) {
+	t.Parallel()
+	dealOverThinLink(t, withBoxesApart(withLargeDealings(2)), false, func(n *bubble.Network, size int) {
+		n.Boxes[0].Host.SetRate(size/80, n.Boxes[1].Host)
+	})
+}
+
+// The replicas keep such a dealing. It takes longer to reach them than its boxes' words are good for.
+func TestALockedPollsDealingCrossesAThinLinkToTheReplicas(t *testing.T) {
+	t.Parallel()
+	const takes = 20 * time.Second
+	fromBoxes := func(n *bubble.Network, size int) {
+		for _, box := range n.Boxes {
+			thinLink(n, box, size, takes)
+		}
+	}
+	for name, thin := range map[string]func(*bubble.Network, int){"from the boxes": fromBoxes, "between them": betweenReplicas(takes)} {
+		t.Run(name, func(t *testing.T) { dealOverThinLink(t, withBoxesApart(withLargeDealings(2)), true, thin) })
+	}
+}
+
+// The link has 50 kbit/s, which the ledger's own messages share with the dealing.
+func TestBugADealingOnAVeryThinLinkCostsTheLedgerItsLeader(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
-	dealOverThinLinks(t, 40*time.Second)
+	dealOverThinLink(t, withLargeDealings(2), false, betweenReplicas(80*time.Second))
 }

@@ -94,12 +94,14 @@ func (u *upload) hasArrived() bool {
 // sendTo is [Pool.attempt] for a copy. To ask a server costs only headers, since the body waits for the server's call.
 func (u *upload) sendTo(server int, request *http.Request) (*http.Response, error) {
 	defer u.change(func() { delete(u.copies, server) })
+	ctx := request.Context()
 	request = rpc.AskProgress(request, func(received int) {
 		u.change(func() {
 			if c, sent := u.copies[server]; sent && c.received < received && received <= len(u.body) {
 				u.copies[server] = progress{c.began, time.Now(), received}
 				u.arrived = u.arrived || received == len(u.body)
 				sleep.Wake(u.moved)
+				Moved(ctx)
 			}
 		})
 	})

@@ -14,7 +14,9 @@ func (c *Client) SendWork(ctx context.Context, request *api.SubmitWorkRequest, t
 	if c.Pool.Rush.Load() {
 		patience = longestTurn // a late answer most likely stands in a queue, and a second replica would log the work again
 	}
-	ctx = hedge.Hasten(hedge.Prefer(ctx, uint64(c.fromLeader(ctx, try))), patience)
+	if !hedge.Pinned(ctx) {
+		ctx = hedge.Hasten(hedge.Prefer(ctx, uint64(c.fromLeader(ctx, try))), patience)
+	}
 	response, err := c.intake.work.SubmitWork(ctx, request)
 	if writes := len(request.Work.GetPieces()) + len(request.Work.GetPublishes()); err == nil && len(response.Verdicts) != writes {
 		return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "the replica gave %d verdicts on %d writes", len(response.Verdicts), writes)

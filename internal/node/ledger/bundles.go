@@ -33,10 +33,7 @@ func checkSender(ctx context.Context, gateway []byte) error {
 // screen refuses a gateway's or a box's command as every replica would if it were logged.
 // It catches up before it refuses. An outcome means that there is nothing left to do.
 func (n *node) screen(ctx context.Context, command *rulespb.Command) (*api.Outcome, error) {
-	data, err := authority.Encode(command)
-	if err == nil {
-		command, err = n.checker.Decode(data)
-	}
+	command, err := n.decoded(command)
 	if err != nil {
 		return nil, err
 	}
@@ -47,6 +44,15 @@ func (n *node) screen(ctx context.Context, command *rulespb.Command) (*api.Outco
 		}
 		return outcome, err == nil, err
 	})
+}
+
+// decoded returns a command as the log would give it back.
+func (n *node) decoded(command *rulespb.Command) (*rulespb.Command, error) {
+	data, err := authority.Encode(command)
+	if err != nil {
+		return nil, err
+	}
+	return n.checker.Decode(data)
 }
 
 func (n *node) SubmitBundle(ctx context.Context, request *api.SubmitBundleRequest) (*api.SubmitBundleResponse, error) {

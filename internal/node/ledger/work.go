@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -35,9 +34,9 @@ func (n *node) submitWork(ctx context.Context, request *api.SubmitWorkRequest) (
 		return nil, err
 	}
 	command := workCommand(request.Work)
-	_, err := n.screen(ctx, command)
-	if err == nil && len(request.Lasting) > 0 {
-		command.GetWork().Attestations, err = n.storeLasting(ctx, request.Work, request.Lasting)
+	lasting, err := n.screenLasting(ctx, command, request.Lasting)
+	if lasting != nil {
+		command.GetWork().Attestations, err = lasting.await(ctx)
 	}
 	if err != nil {
 		return nil, err
@@ -52,7 +51,9 @@ func (n *node) submitWork(ctx context.Context, request *api.SubmitWorkRequest) (
 		defer leave()
 	}
 	result, err := n.propose(ctx, command)
-	if err = cmp.Or(err, result.Err); err != nil {
+	if err = cmp.Or(err, result.Err); lasting != nil && api.ReasonOf(err) == api.Reason_REASON_EXPIRED {
+		return nil, errStoring
+	} else if err != nil {
 		return nil, err
 	}
 	vain := max(1, len(request.Work.Pieces))
@@ -73,21 +74,6 @@ func (n *node) checkCarrier(ctx context.Context, shard uint32) error {
 		return api.Refuse(api.Reason_REASON_NOT_ALLOWED, "this is not one of the boxes of shard %d", shard)
 	}
 	return nil
-}
-
-// storeLasting puts a piece's attachment on a majority, and returns the word of k replicas that they hold it.
-func (n *node) storeLasting(ctx context.Context, work *api.Work, attachment []byte) ([]*rulespb.Attestation, error) {
-	statement, err := n.keptStatement(work, sha256.Sum256(attachment))
-	if err != nil {
-		return nil, err
-	}
-	piece := &api.Work_Piece{Write: work.Pieces[0].Write, Statement: work.Pieces[0].Statement}
-	text, err := authority.Encode(workCommand(&api.Work{Pieces: []*api.Work_Piece{piece}}))
-	if err != nil {
-		return nil, err
-	}
-	attestations, err := n.storeAttested(ctx, attachment, statement, replica.Question{Text: text}, func() {})
-	return append(attestations, n.attest(statement)), err
 }
 
 // keptStatement is what a replica signs of a blob that is the attachment of some work's only piece.

@@ -15,7 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
-// longestCarry is how long a piece may stay. Its member then sends it again.
+// longestCarry is how long a piece may stay with none of its bytes moving. Its member then sends it again.
 const longestCarry = time.Minute
 
 // longestOutstay is how long spares wait for a piece that nobody will send again.
@@ -31,6 +31,8 @@ type parcel struct {
 	turn     turnstile.Claim
 	// discount takes it out of its lane's backlog.
 	discount func()
+	// moved lets it stay longer.
+	moved func()
 	// round is nil unless it is a share that may be combined early.
 	round *round
 	// restUntil is zero unless its poll lacks other such pieces too.
@@ -53,8 +55,9 @@ func (c *Carrier) Carry(ctx context.Context, request *api.CarryRequest, progress
 	if request.Write == nil {
 		return c.showService(ctx)
 	}
-	ctx, cancel := c.during(ctx, longestCarry)
+	ctx, cancel := hedge.WhileMoving(ctx, longestCarry)
 	defer cancel()
+	defer context.AfterFunc(c.life, cancel)()
 	piece, err := c.cfg.Holder.Open(ctx, bare(request.Write))
 	if err != nil {
 		return err
@@ -78,6 +81,7 @@ func (c *Carrier) Carry(ctx context.Context, request *api.CarryRequest, progress
 	}
 	progress.reach(api.CarryResponse_STEP_CHECKED)
 	p := parcel{Piece: piece, history: history{alone: piece.Named.Lasting}, progress: progress, turn: *turn, discount: discount, checking: time.Since(began)}
+	p.moved = func() { hedge.Moved(ctx) }
 	if l == c.dealings {
 		return c.deliverDealing(ctx, p)
 	}

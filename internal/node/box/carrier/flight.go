@@ -69,7 +69,13 @@ func (c *Carrier) submit(ctx context.Context, batch []*parcel, words []*api.Work
 	if len(work.Pieces)+len(work.Publishes) == 0 {
 		return
 	}
-	verdicts, err := c.send(ctx, request, try)
+	var verdicts []api.Reason
+	var err error
+	if request.Lasting != nil {
+		verdicts, err = c.sendLasting(ctx, batch[0], request, try) // which comes alone
+	} else {
+		verdicts, err = c.send(ctx, request, try)
+	}
 	for i, p := range batch {
 		if err != nil {
 			p.landed <- outcome{err: err, heldBy: p.heldBy, suspect: spoils(err)}
@@ -86,7 +92,7 @@ func spoils(err error) bool {
 }
 
 func (c *Carrier) send(ctx context.Context, request *api.SubmitWorkRequest, try int) ([]api.Reason, error) {
-	ctx, cancel := hedge.WhileMovingUpTo(ctx, longestSilence, longestCarry)
+	ctx, cancel := hedge.WhileMoving(ctx, longestSilence)
 	defer cancel()
 	verdicts, err := c.cfg.Ledger.SendWork(ctx, request, try)
 	if err != nil {

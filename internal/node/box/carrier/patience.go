@@ -80,7 +80,7 @@ func (p *patience) until(a *attempt, box int, suspect bool, now time.Time) time.
 	switch {
 	case asked.IsZero(): // its call is only just starting
 		return now.Add(lookAgain)
-	case now.Sub(a.moved[box]) < aliveFor: // a second copy would share the link
+	case now.Sub(a.moved[box]) < aliveFor && now.Sub(asked) < longestCarry: // a second copy would share the link, but it may be lying
 		return now.Add(lookAgain)
 	case suspect && now.Sub(p.heard[box]) >= aliveFor:
 		return asked

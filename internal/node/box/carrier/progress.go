@@ -47,6 +47,7 @@ func Report(ctx context.Context, request *api.CarryRequest, send func(*api.Carry
 	if !rpc.IsQuiet(ctx) { // its member would bear with a long silence, as during an upload
 		err = send(first)
 	}
+	var stillStuck <-chan time.Time
 	for stuck := p.stuck; err == nil; {
 		select {
 		case shares := <-p.shares:
@@ -56,7 +57,10 @@ func Report(ctx context.Context, request *api.CarryRequest, send func(*api.Carry
 			err = send(p.response(nil))
 		case <-stuck:
 			timer.Stop()
+			stillStuck = time.Tick(longestCarry / 2)       // a server ends a reply that is silent for a minute
 			stuck, err = nil, send(new(api.CarryResponse)) // which has no step
+		case <-stillStuck:
+			err = send(new(api.CarryResponse))
 		case err := <-done:
 			if rpc.EndQuietly(ctx); err != nil {
 				return err

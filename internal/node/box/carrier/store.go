@@ -24,7 +24,7 @@ var errFalseWord = errors.New("it gave a word that the ledger would not take")
 // The words that it already has, by box, are not asked for again.
 func (c *Carrier) gatherWords(ctx context.Context, batch []*parcel, had map[int]*api.WorkWord) (*words, error) {
 	began := time.Now()
-	ctx, cancel := hedge.WhileMovingUpTo(ctx, longestSilence, longestCarry)
+	ctx, cancel := hedge.WhileMoving(ctx, longestSilence)
 	defer cancel()
 	health, self, patience := c.cfg.Health, int(c.cfg.Keeper-1), &c.laneOf(isDealings(batch)).patience
 	gathered, s, a := newWords(health.Len(), c.cfg.Quorum, len(batch)), c.newStore(batch), newAttempt(batch)
@@ -41,7 +41,12 @@ func (c *Carrier) gatherWords(ctx context.Context, batch []*parcel, had map[int]
 				word, err := c.cfg.Holder.Keep(ctx, s.pieces)
 				return &api.StoreWorkResponse{Word: word}, err
 			}
-			return c.ask(hedge.OnMove(ctx, func() { patience.move(a, box, time.Now()) }), box, s)
+			return c.ask(hedge.OnMove(ctx, func() {
+				patience.move(a, box, time.Now())
+				for _, p := range batch {
+					p.moved()
+				}
+			}), box, s)
 		},
 		Weigh: func(box int, response *api.StoreWorkResponse, err error) hedge.Verdict {
 			for _, other := range patience.answer(a, box, response.GetWord() != nil, time.Now()) {

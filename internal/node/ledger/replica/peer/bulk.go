@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/net/limit"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
 // stallAfter ends a request to a peer that is up but makes no progress with it.
@@ -49,6 +50,9 @@ func (n *Network) Do(ctx context.Context, member int, method, name string, body 
 	if err != nil {
 		release()
 		return nil, err
+	}
+	if body != nil { // all of it may be in buffers long before the peer has it
+		request = rpc.WatchProgress(request, func(int) { watchdog.Reset(stallAfter) })
 	}
 	response, err := s.do(request)
 	if err != nil {
