@@ -157,6 +157,7 @@ func (f *pieceFetcher) board(row *api.Row) (_ *flight, first bool) {
 // fly gets a piece, and stores it if it is wanted and there is room. It tries the former boxes last, if it is given any.
 func (f *pieceFetcher) fly(ctx context.Context, flight *flight, row *api.Row, former *boxclient.Shard) {
 	o := f.o
+	o.mendsAlone(ctx, row)
 	// It may have come meanwhile, and a copy that failed one read may pass the next.
 	if flight.data, flight.err = o.store.ReadPiece(row); flight.err != nil {
 		flight.data, flight.err = f.ask(ctx, f.peers, row)
