@@ -164,6 +164,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [One stranger's calls for missing blobs make every download wait](missing-blobs-fill-the-download-lane.md)
 - [A page's stubs waited in line behind its own look-ups](stubs-waited-behind-look-ups.md)
 - [Two timely voters could be refused after the close with no warning](refused-after-the-close-unwarned.md)
+- [Live members were named for lost dealings, or by a tie after a late draw](members-named-for-the-keepers-lack.md)
 - [One flipped bit in a lone box failed a poll that had receipts](flipped-bit-in-a-lone-box.md)
 - [A vote that was run again gave half of a ballot another change code](rerun-drew-another-change-code.md)
 - [A large election's list of polls could not be decoded](dense-list-of-a-roll.md)

@@ -172,9 +172,21 @@ func (h *Holder) readSlices(ctx context.Context, request *api.GetSlicesRequest) 
 	}
 	response, err := h.verifier.AnswerSlices(ctx, job, request, payForDealings)
 	if err != nil {
+		h.noteLostDealings(job, err)
 		return nil, err
 	}
 	return response, limit.Reserve(ctx, proto.Size(response))
+}
+
+// noteLostDealings is told why a poll's slices could not be given. Members who lack theirs send no share, so no check would show the box's lack.
+func (h *Holder) noteLostDealings(job *api.Job, err error) {
+	isLost := func(dealing *api.Dealing) bool {
+		_, err := h.cfg.Store.Read(rowOfDealing(job, dealing))
+		return err != nil
+	}
+	if job.Stage == api.Stage_STAGE_DECRYPTING && api.ReasonOf(err) == api.Reason_REASON_UNAVAILABLE && slices.ContainsFunc(job.Keyed.GetDealings(), isLost) {
+		h.delays.noteLack()
+	}
 }
 
 // chargeForEnded is for dealings that the box no longer has, since it did not sign for them. It fetches those from the others,

@@ -90,13 +90,16 @@ func drawSpan(job *api.Job) time.Duration {
 	return time.Duration(job.DeadlineMs-job.GetRequested().GetTimeMs()) * time.Millisecond
 }
 
-// latestDraw is halfway to a job's deadline, which is never after its close. Jobs
+// pastHalfway keeps a late draw clear of a tie: the rules excuse its members only if it waited for longer than they then have.
+const pastHalfway = 50 * time.Millisecond
+
+// latestDraw is just past halfway to a job's deadline, which is never after its close. Jobs
 // with time to spare are spread over the next quarter: those of a rush have the
 // same deadline, and if all went at once none would get its key.
 func latestDraw(job *api.Job) time.Time {
 	requested, span := time.UnixMilli(job.GetRequested().GetTimeMs()), drawSpan(job)
 	spread := max(span-shortSpan, 0) / 4
-	return requested.Add(span/2 + spread*time.Duration(job.Id%100)/100)
+	return requested.Add(span/2 + pastHalfway + spread*time.Duration(job.Id%100)/100)
 }
 
 func (p *Pacer) hasRoom() bool {

@@ -36,7 +36,7 @@ func TestPacer(t *testing.T) {
 		{"the others lack little", 75, 5, 0, time.Minute, 0},
 		{"the others are far away", 70, 0, 80 * time.Millisecond, time.Minute, 0},
 		{"the others never finish", 34, 0, 0, time.Minute, maxRoomAge},
-		{"the close is near", 34, 0, 0, 4 * time.Second, 2 * time.Second},
+		{"the close is near", 34, 0, 0, 4 * time.Second, 2*time.Second + pastHalfway},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
@@ -136,7 +136,7 @@ func TestAnOverdueJobIsDrawnIfProcessorsAreFree(t *testing.T) {
 			return View{Open: slices.Repeat([]*api.Job{dealing(time.Now(), 0)}, 100), Now: time.Now()}
 		})
 		pacer.Wait(t.Context(), requested(began, time.Minute), began)()
-		if got := time.Since(began); got != 30*time.Second {
+		if got := time.Since(began); got != 30*time.Second+pastHalfway {
 			t.Errorf("it waited %v behind jobs that never finish", got)
 		}
 	})
@@ -221,4 +221,15 @@ func TestAJobThatClosesSoonIsDrawnBeforeThoseThatCanWait(t *testing.T) {
 			t.Errorf("it waited for %v, by when %d others were drawn", waited, drawn.Load())
 		}
 	})
+}
+
+// The log's clock may be some milliseconds behind the pacer's. At a tie the rules would name members who had no fair time.
+func TestAJobThatIsHeldBackWaitsForLongerThanItThenHas(t *testing.T) {
+	began := time.UnixMilli(1e12)
+	for _, span := range []time.Duration{4 * time.Second, 18613 * time.Millisecond, time.Minute} {
+		drawn := latestDraw(requested(began, span)).Add(-10 * time.Millisecond)
+		if waited, had := drawn.Sub(began), began.Add(span).Sub(drawn); waited <= had {
+			t.Errorf("it waits for %v, and has %v", waited, had)
+		}
+	}
 }
