@@ -2,13 +2,14 @@ package web
 
 import (
 	"bytes"
-	"compress/gzip"
 	"crypto/sha256"
 	"fmt"
 	"maps"
 	"net/http"
 	"strconv"
 	"strings"
+
+	"github.com/klauspost/compress/gzip" // which packs the voting page 700 bytes tighter than the standard one
 )
 
 // contentTypes does not depend on the machine's own table, as package mime would.
