@@ -165,6 +165,9 @@ func checkOneRoll(here, beside string) error {
 }
 
 func decodeInto[File any](into *File, text []byte) error {
+	if err := checkFewItems(text); err != nil {
+		return err
+	}
 	var tree yaml.Node
 	file := yaml.NewDecoder(bytes.NewReader(text))
 	if err := file.Decode(&tree); err != nil {
@@ -227,6 +230,19 @@ func checkFewKeys(node *yaml.Node) error {
 		if err := checkFewKeys(child); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// checkFewItems comes before the parser, which takes some 500 bytes for each. Every item follows one of these marks.
+func checkFewItems(text []byte) error {
+	const mostMarks = 500_000
+	marks := 0
+	for _, mark := range []byte(",:-?[{") {
+		marks += bytes.Count(text, []byte{mark})
+	}
+	if marks > mostMarks {
+		return errors.New("it is too large to be a poll or an election; voters go in a file of their own")
 	}
 	return nil
 }

@@ -71,3 +71,10 @@ func TestAWordInAPollsFileMayHaveCapitals(t *testing.T) {
 		t.Errorf("got %v, %v and %+v", spec, err, p.Decisions)
 	}
 }
+
+func TestAPollsFileOfCountlessItemsIsRefusedUnparsed(t *testing.T) {
+	text := "questions: [{options: [" + strings.Repeat("a,", 1<<20) + "b]}]"
+	if err := decodeInto(new(pollFlags), []byte(text)); err == nil || !strings.Contains(err.Error(), "too large") {
+		t.Errorf("it gave %.300v", err)
+	}
+}

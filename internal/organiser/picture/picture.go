@@ -26,7 +26,7 @@ const (
 	quality = 80
 )
 
-// shrinking lets one picture be whole at a time, since the largest take over a gigabyte.
+// shrinking lets one picture be whole at a time, since the largest take nearly a gigabyte.
 var shrinking sync.Mutex
 
 // A URL is a picture as a plan has it: a data URL, which a page can show as it is.
@@ -64,6 +64,8 @@ func Shrink(file []byte) (URL, error) {
 		return "", fmt.Errorf("it has over %d million pixels", maxPixels/1_000_000)
 	case max(size.Width, size.Height) > maxSide:
 		return "", fmt.Errorf("it is over %d pixels wide or high", maxSide)
+	case memoryFor(file, size, format) > maxMemory:
+		return "", fmt.Errorf("it would take over %d MB to open; save it with fewer pixels", maxMemory>>20)
 	}
 	shrinking.Lock()
 	defer shrinking.Unlock()
