@@ -6,6 +6,8 @@
 
 **Cause.** Since [postal sheets are doubted](three-small-misreadings.md), `nameHeading` takes such words for the heading of names, even in the plural and over counts.
 
-**Not mended.** Leaving plurals out would drop a real sheet of "Members, Address" in silence, which is worse than asking for `--first-sheet`. A mend should read the cells below. No mend was tried, since no time was left for an independent test of one.
+**Fix.** Under a plural such as "Members", the cells below decide: counts are no people. A web address is no postal one. Leaving plurals out would have dropped a real sheet of "Members, Address" in silence.
 
-**Test.** `TestBugASummaryOfMembersByAddressPassesForASecondRoll` in internal/organiser/roll is expected to fail.
+**Cost.** A second sheet whose only sign of members is their plain numbers under "Members" is no longer asked about.
+
+**Test.** `TestASummaryOfMembersByAddressIsNoSecondRoll`.

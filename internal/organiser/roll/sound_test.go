@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
@@ -169,17 +168,25 @@ func TestASoundRowIsNoRepeatOfABadOne(t *testing.T) {
 	}
 }
 
-func TestBugASummaryOfMembersByAddressPassesForASecondRoll(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	_, doubts := examine(t, zipOf(map[string]string{
-		"xl/workbook.xml":            `<w><sheets><sheet id="1" name="One"/><sheet id="2" name="Two"/></sheets></w>`,
-		"xl/_rels/workbook.xml.rels": `<r><Relationship Id="1" Target="1.xml"/><Relationship Id="2" Target="2.xml"/></r>`,
-		"xl/1.xml":                   "<w><row>" + cells("Name", "Email") + "</row><row>" + cells("Ann", "a@x.org") + "</row></w>",
-		"xl/2.xml":                   "<w><row>" + cells("Branch", "Address", "Members") + "</row><row>" + cells("North", "High Street", "1") + "</row></w>",
-	}), roll.Decisions{})
-	if doubts != nil {
-		t.Error([]roll.Problem(doubts))
+func TestASummaryOfMembersByAddressIsNoSecondRoll(t *testing.T) {
+	for _, sheet := range []struct {
+		headings, row []string
+		isRoll        bool
+	}{
+		{[]string{"Branch", "Address", "Members"}, []string{"North", "High Street", "1"}, false},
+		{[]string{"Building", "Street address", "Owners"}, []string{"A", "High Street", "24"}, false},
+		{[]string{"Action", "Owner", "Web address"}, []string{"Book the hall", "Bo", "example.org"}, false},
+		{[]string{"Branch", "Address", "Members"}, []string{"North", "High Street", "Bo Lind"}, true},
+		{[]string{"Branch", "Address", "Member"}, []string{"North", "High Street", "104"}, true},
+	} {
+		_, doubts := examine(t, zipOf(map[string]string{
+			"xl/workbook.xml":            `<w><sheets><sheet id="1" name="One"/><sheet id="2" name="Two"/></sheets></w>`,
+			"xl/_rels/workbook.xml.rels": `<r><Relationship Id="1" Target="1.xml"/><Relationship Id="2" Target="2.xml"/></r>`,
+			"xl/1.xml":                   "<w><row>" + cells("Name", "Email") + "</row><row>" + cells("Ann", "a@x.org") + "</row></w>",
+			"xl/2.xml":                   "<w><row>" + cells(sheet.headings...) + "</row><row>" + cells(sheet.row...) + "</row></w>",
+		}), roll.Decisions{})
+		if (doubts != nil) != sheet.isRoll {
+			t.Errorf("%q over %q: the doubts are %v", sheet.headings, sheet.row, []roll.Problem(doubts))
+		}
 	}
 }

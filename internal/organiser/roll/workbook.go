@@ -274,13 +274,14 @@ func (w *workbook) findRival(archive *zip.Reader, others []tab) string {
 	}
 	for i, other := range others {
 		rows, asWide, found := 0, 0, i+2 == maxTabs
+		var people peopleFinder
 		eachElement(archive, other.part, "row", func(row workbookRow) error { // a chart has none, and a damaged sheet no voters
 			placed, _ := placeCells(row.Cells, w.shared, w.styles)
 			cells := placed.Cells
 			if len(filled(cells)) == len(headings) && !hasAddresses {
 				asWide++
 			}
-			found = found || asWide == leastTable || suggestsVoters(cells) || headsPeople(cells)
+			found = found || asWide == leastTable || suggestsVoters(cells) || people.see(cells)
 			if rows++; found || rows == nearTop {
 				return errEnough
 			}
@@ -297,14 +298,34 @@ var (
 	personHeading  = regexp.MustCompile(`(?i)^((member|voter|owner|(share)?holder|first|last|given|family)(['’]?s)?[ _-]?names?|(sur|fore)names?|name of (member|voter|owner|(share)?holder))[.:*]?$`)
 	nameHeading    = regexp.MustCompile(`(?i)^((\S+[ _-]){0,2}name|member|voter|owner|(share)?holder)s?[.:*]?$`)
 	addressHeading = regexp.MustCompile(`(?i)^(\S+[ _-]){0,2}address(es|( line)? ?1)?[.:*]?$`)
+	webHeading     = regexp.MustCompile(`(?i)^(web|website|internet|ip)[ _-]`)
+	pluralHeading  = regexp.MustCompile(`(?i)^(member|voter|owner|(share)?holder)s[.:*]?$`)
+	headCount      = regexp.MustCompile(`^(0|[1-9]\d*)$`)
 )
 
-// headsPeople reports whether a row has the heading of people's names, or those of any names and their addresses.
-func headsPeople(cells []string) bool {
-	has := func(heading *regexp.Regexp) bool {
-		return slices.ContainsFunc(cells, func(cell string) bool { return len(cell) <= longText && heading.MatchString(tidy(cell)) })
+// A peopleFinder is shown a sheet's rows in turn.
+type peopleFinder struct {
+	// plurals are the columns that are headed like "Members", beside one of addresses. They may have names, or only counts.
+	plurals []int
+}
+
+// see reports whether the sheet has the heading of people's names, or those of any names and their addresses.
+func (f *peopleFinder) see(cells []string) bool {
+	isHeaded := func(cell string, heading *regexp.Regexp) bool {
+		return len(cell) <= longText && heading.MatchString(tidy(cell))
 	}
-	return has(personHeading) || (has(nameHeading) && has(addressHeading))
+	hasAddresses := slices.ContainsFunc(cells, func(cell string) bool { return isHeaded(cell, addressHeading) && !isHeaded(cell, webHeading) })
+	for column, cell := range cells {
+		switch {
+		case isHeaded(cell, personHeading), slices.Contains(f.plurals, column) && isFilled(cell) && !isHeaded(cell, headCount):
+			return true
+		case hasAddresses && isHeaded(cell, pluralHeading):
+			f.plurals = append(f.plurals, column)
+		case hasAddresses && isHeaded(cell, nameHeading):
+			return true
+		}
+	}
+	return false
 }
 
 // widestNearTop returns the filled cells of the first row that has the most, which are the headings if there are any.
