@@ -16,6 +16,8 @@ var (
 	likelyHeading   = regexp.MustCompile(`(?i)name\b|\b(e-?)?mail|address`)
 	surnameHeading  = regexp.MustCompile(`(?i)^((sur|last|family|nach|familien).?name|nom|apellidos?|sobrenome)$`)
 	forenameHeading = regexp.MustCompile(`(?i)^((first|given|fore|vor).?name|prénom|nombre|nome)$`)
+	languageHeading = regexp.MustCompile(`(?i)^((preferred )?language|lang|langue|sprache|idioma|língua)$`)
+	memberHeading   = regexp.MustCompile(`(?i)^member(ship)?[ _-]?(no|nr|number|id|#)\.?$`)
 )
 
 func guessReading(file string, sheet *roll.Sheet) Reading {
@@ -24,7 +26,7 @@ func guessReading(file string, sheet *roll.Sheet) Reading {
 		top := strings.Join(sheet.Rows[0].Cells, " ")
 		layout.Header = (likelyHeading.MatchString(top) || slices.ContainsFunc(sheet.Rows[0].Cells, forenameHeading.MatchString)) && !strings.Contains(top, "@")
 	}
-	var forename, surname int
+	var forename, surname, member int
 	for i, heading := range sheet.Rows[0].Cells {
 		column, addresses := i+1, 0
 		for _, row := range sheet.Rows {
@@ -36,6 +38,10 @@ func guessReading(file string, sheet *roll.Sheet) Reading {
 		case layout.Uses(column):
 		case layout.Email == 0 && 2*addresses >= len(sheet.Rows):
 			layout.Email = column
+		case layout.Header && layout.Language == 0 && languageHeading.MatchString(heading):
+			layout.Language = column
+		case layout.Header && member == 0 && memberHeading.MatchString(heading):
+			member = column
 		case layout.Header && surnameHeading.MatchString(heading):
 			surname = column
 		case layout.Header && layout.Name == 0 && (nameHeading.MatchString(heading) || forenameHeading.MatchString(heading)):
@@ -50,5 +56,21 @@ func guessReading(file string, sheet *roll.Sheet) Reading {
 	if layout.Name == 0 {
 		layout.Name, surname = surname, 0
 	}
+	if member != 0 && tellsRowsApart(sheet, member, true) && tellsRowsApart(sheet, cmp.Or(layout.Email, layout.Name), false) {
+		layout.Member = member // and so every row gets one link, whichever says who is who
+	}
 	return Reading{File: file, Layout: layout, Surname: surname, AsShown: true}
+}
+
+// tellsRowsApart reports whether no two rows under the headings have the same in a column.
+func tellsRowsApart(sheet *roll.Sheet, column int, mustBeFilled bool) bool {
+	seen := map[string]bool{"": mustBeFilled}
+	for _, row := range sheet.Rows[1:] {
+		cell := strings.ToLower(row.Cell(column))
+		if seen[cell] {
+			return false
+		}
+		seen[cell] = cell != ""
+	}
+	return true
 }

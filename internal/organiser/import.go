@@ -18,7 +18,7 @@ import (
 // defaultDecimals leaves more voters with the same weight, and so harder to tell apart.
 const defaultDecimals = 2
 
-// Import gives a draft its file of voters, and guesses its columns. A file that cannot be read changes nothing.
+// Import gives a draft its file of voters, and guesses the columns that an earlier file did not have. A file that cannot be read changes nothing.
 func (d *Desk) Import(id, name string, content []byte) error {
 	sheet, err := roll.Parse(content)
 	if err != nil {
@@ -29,7 +29,16 @@ func (d *Desk) Import(id, name string, content []byte) error {
 		return Problem("This file is empty. It needs one voter in each row.")
 	}
 	return d.db.ChangeIn(Draft, id, func(tx *store.Tables, p *Poll) error {
-		p.Reading = guessReading(name, sheet)
+		earlier, err := tx.Files.Get(id, store.RollFile)
+		if err != nil {
+			return err
+		}
+		reading := guessReading(name, sheet)
+		if before, err := roll.Parse(earlier); earlier != nil && err == nil {
+			before.DropTitles()
+			reading = readAsBefore(reading, p.Reading, sheet.Rows[0], before.Rows[0])
+		}
+		p.Reading = reading
 		p.Reading.Digest = fmt.Sprintf("%.16x", sha256.Sum256(content))
 		return tx.Files.Put(id, store.RollFile, content)
 	})
@@ -169,6 +178,9 @@ func readSheet(sheet *roll.Sheet, p store.Public, earlier *roll.Earlier) *Import
 	in := new(Import)
 	for _, row := range sheet.Rows[:min(shown, len(sheet.Rows))] {
 		in.Top = append(in.Top, roll.Row{Number: row.Number, Cells: slices.Clone(row.Cells)})
+	}
+	if lacks := p.Reading.Lacks; len(lacks) > 0 {
+		in.Warnings = append(in.Warnings, fmt.Sprintf("You had chosen columns of the earlier file that this one lacks: “%.300s”. If it has them under other headings, choose them again.", strings.Join(lacks, "”, “")))
 	}
 	if what := faultOf(p.Reading.Layout); what != "" {
 		in.Faults = []Fault{{What: what}}

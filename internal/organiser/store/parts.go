@@ -46,6 +46,9 @@ type Reading struct {
 	// HeaderChosen says that Layout.Header is the organiser's choice, and no guess.
 	HeaderChosen bool `json:"header_chosen,omitempty"`
 
+	// Lacks has the headings that were chosen in an earlier file, and that this one does not have.
+	Lacks []string `json:"lacks,omitempty"`
+
 	// AsShown is as in [roll.Columns], and is not the organiser's to change.
 	AsShown bool `json:"as_shown,omitempty"`
 
