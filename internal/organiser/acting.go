@@ -62,6 +62,19 @@ const sittingLasts = 10 * time.Minute
 // LogAction must succeed before the action begins. The id is empty for what concerns no poll. Members may be named only in detail.
 func (d *Desk) LogAction(id, what, detail string) error { return d.logOnce(id, what, detail, 0) }
 
+// Attempt logs an action before it is begun, so that no crash can hide it. It may then be refused, so the entry says only that it was
+// asked for, and another follows if it fails. What goes on from "asked to".
+func (d *Desk) Attempt(id, what, detail string, action func() error) error {
+	if err := d.LogAction(id, "asked to "+what, detail); err != nil {
+		return err
+	}
+	err := action()
+	if err != nil {
+		d.LogAction(id, "got an error on asking to "+what, Explain(err)) // the first entry is true without this
+	}
+	return err
+}
+
 // LogSitting is [Desk.LogAction], unless the log ends in a run of edits that has this one. What must begin with "edited".
 func (d *Desk) LogSitting(id, what string) error { return d.logOnce(id, what, "", sittingLasts) }
 
@@ -143,6 +156,9 @@ func (d *Desk) logChange(tx *store.Tables, p *Poll, plan rollchange.Plan) error 
 			for _, v := range holder {
 				told = append(told, fmt.Sprintf("%s gives a proxy to %s", now.Label(), v.Label()))
 			}
+		case old[0].Proxy.Given && !now.Proxy.Given && now.Email == old[0].Email:
+			counts.Replaced++
+			told = append(told, fmt.Sprintf("the proxy of %s ends, and they get a new link", now.Label()))
 		case now.Email != "" && now.Email != old[0].Email:
 			holder, _ := tx.Voters.Get(p.ID, now.ID) // whose proxies go there too
 			counts.Replaced, counts.SentElsewhere = counts.Replaced+1, counts.SentElsewhere+1+len(holder.Holds)

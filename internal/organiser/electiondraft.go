@@ -183,7 +183,7 @@ func (d *Desk) draftElection(p *Poll, g *client.Genesis, anyKey ed25519.PrivateK
 	}
 	draft, err := contests.Draft(whole, nil, now)
 	if fault, ok := errors.AsType[plan.ContestError](err); ok {
-		words := sentence(InOurWords(fault.Err.Error()))
+		words := inPlainWords(fault.Err.Error())
 		if errors.Is(err, plan.ErrRankedWeights) {
 			words += " In that contest, tick “Count each member once”."
 		}

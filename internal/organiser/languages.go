@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -68,7 +69,9 @@ func untranslated(written plan.Poll, texts []string) (warnings []string) {
 
 // Messages is what an editor of a poll's wording needs to know.
 type Messages struct {
-	Placeholders []string `json:"placeholders"`
+	// Untranslated has, for each kind, the languages whose voters get the main message, since that was edited and theirs was not.
+	Untranslated map[string][]string `json:"untranslated"`
+	Placeholders []string            `json:"placeholders"`
 	// In has what voters are now sent, for each language that some have.
 	In map[string]Wording `json:"in"`
 }
@@ -80,16 +83,25 @@ func (d *Desk) Messages(id string) (m Messages, err error) {
 		return m, err
 	}
 	languages, err := d.db.Members.Languages(p)
-	m.In = map[string]Wording{}
+	m.In, m.Untranslated = map[string]Wording{}, map[string][]string{}
 	for _, language := range slices.DeleteFunc(languages, func(language string) bool { return language == "" }) {
 		var w Wording
-		w.Invitation, _ = outbox.TextFor(p, store.KindInvitation, language)
-		w.Reminder, _ = outbox.TextFor(p, store.KindReminder, language)
+		for kind, text := range map[string]*store.Text{store.KindInvitation: &w.Invitation, store.KindReminder: &w.Reminder} {
+			var in string
+			if *text, in = outbox.TextFor(p, kind, language); rootOf(cmp.Or(in, "en")) != rootOf(language) {
+				m.Untranslated[kind] = append(m.Untranslated[kind], language)
+			}
+		}
 		m.In[language] = w
 	}
 	var unread error
 	m.Placeholders, unread = outbox.Placeholders(d.db.Tables, p)
 	return m, cmp.Or(err, unread)
+}
+
+func rootOf(language string) string {
+	root, _, _ := strings.Cut(language, "-")
+	return root
 }
 
 // LearnTranslations gives a register those of its open poll, for mail and letters. A console has them from the draft.

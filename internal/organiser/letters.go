@@ -104,9 +104,9 @@ func (d *Desk) WriteLetters(w io.Writer, id string, voters []Voter) error {
 	return page.Execute(w, map[string]any{"Title": i.Job.Spec().GetTitle(), "Letters": letters})
 }
 
-// codeImage returns the QR code of a link, with its holder's name, as a data URL.
-func codeImage(link, name string) (template.URL, error) {
+// codeImage returns the QR code of a link, with its holder's name and language, as a data URL.
+func codeImage(link, name, language string) (template.URL, error) {
 	const onePixelPerSquare = -1
-	image, err := qrcode.Encode(organising.NamedLink(link, name), qrcode.Medium, onePixelPerSquare)
+	image, err := qrcode.Encode(organising.NamedLink(organising.LinkIn(link, language), name), qrcode.Medium, onePixelPerSquare)
 	return template.URL("data:image/png;base64," + base64.StdEncoding.EncodeToString(image)), err
 }

@@ -16,10 +16,8 @@ func (d *Desk) SetMail(m outbox.Mail) error {
 	if err := d.by.Need(staff.Own); err != nil {
 		return err
 	}
-	if err := d.LogAction("", "saved the mail settings", fmt.Sprintf("server %s:%d, user %q, from %s", m.Host, m.Port, m.User, m.From)); err != nil {
-		return err
-	}
-	return d.Outbox.SetMail(m)
+	server := fmt.Sprintf("server %s:%d, user %q, from %s", m.Host, m.Port, m.User, m.From)
+	return d.Attempt("", "save the mail settings", server, func() error { return d.Outbox.SetMail(m) })
 }
 
 // SetWording is [outbox.Outbox.SetWording], for one who runs polls.
@@ -28,10 +26,7 @@ func (d *Desk) SetWording(id string, w Wording) error {
 		return err
 	}
 	text, _ := json.Marshal(w) // it has only strings
-	if err := d.LogAction(id, "reworded the messages", string(text)); err != nil {
-		return err
-	}
-	return d.Outbox.SetWording(id, w)
+	return d.Attempt(id, "reword the messages", string(text), func() error { return d.Outbox.SetWording(id, w) })
 }
 
 // Resend is [outbox.Outbox.Resend], for the help desk.
@@ -43,8 +38,5 @@ func (d *Desk) Resend(id string, voter uint32) error {
 	if err != nil {
 		return err
 	}
-	if err := d.LogAction(id, "asked for a link to be sent again", v.Label()); err != nil {
-		return err
-	}
-	return d.Outbox.Resend(id, voter)
+	return d.Attempt(id, "send a link again", v.Label(), func() error { return d.Outbox.Resend(id, voter) })
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/organiser/rollchange"
 	"github.com/quorumglass/quorumglass/internal/organiser/store"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -47,6 +48,9 @@ func (d *Desk) NewMotion(front string, m Motion) (string, error) {
 		Quorum: m.Quorum, MinBallots: m.MinBallots, Unweighted: m.Unweighted, VotesMayShow: m.VotesMayShow, Locked: m.Locked, Ungrouped: true,
 	})
 	p.InMeeting = true
+	if len(m.Text) > records.MaxTitle { // which its text is
+		return "", problemf("This motion %s. Or put it as a new poll on this roll, which has a title and a longer question.", tooLong(len(m.Text), records.MaxTitle))
+	}
 	if err := d.checkMotion(front, p); err != nil {
 		return "", err
 	}
@@ -118,11 +122,16 @@ func quorumOf(p *Poll) *Quorum {
 }
 
 // newsMs is when the chair last opened the poll, moved its close, set it aside or put it on the screen, by the ledger's clock.
+// A close that came by itself is news too, once it has a result.
 func newsMs(p *Poll) int64 { return max(p.Shown.NewsMs, recordsNewsMs(p)) }
 
 func recordsNewsMs(p *Poll) int64 {
 	if p.Job.WasSetAside() {
 		return p.Job.GetFinal().GetTimeMs()
+	}
+	moves := organising.Moves(p.Job)
+	if wasClosed := len(moves) > 0 && moves[len(moves)-1].To.Before(moves[len(moves)-1].From); !wasClosed && p.Job.GetStage() == api.Stage_STAGE_COMPLETE {
+		return p.Job.ClosesMs()
 	}
 	if moves := p.Job.GetMoves(); len(moves) > 0 {
 		return moves[len(moves)-1].GetTimeMs()

@@ -32,5 +32,5 @@ func deliverNewLinks(tx *store.Tables, front *Poll, changed []Member, areInFile 
 	if err = cmp.Or(err, tx.Messages.InviteNewLink(front, recipient(changed[0]))); err != nil || areInFile {
 		return err
 	}
-	return cmp.Or(tx.Messages.InviteThoseOnceMailed(front, replaced), tx.NewLinks.Made(front, replaced))
+	return cmp.Or(tx.Messages.InviteThoseOnceMailed(front, replaced), tx.Messages.LeaveToTheRoll(front, replaced), tx.NewLinks.Made(front, replaced))
 }

@@ -115,6 +115,9 @@ func (c PaperCount) readInto(part *api.Paper_Contest, form PaperCount, job *api.
 		if form.Questions[i].Blank != nil || q.Blank != nil {
 			totals.Blank = figure(fmt.Sprint("the blanks of question ", i+1), q.Blank, decimals)
 		}
+		if err := records.CheckTotals(job.Spec(), i, totals, part.Weight); err != nil {
+			first = cmp.Or(first, fmt.Errorf("its papers cannot give these totals for question %d: %w", i+1, err))
+		}
 		part.Questions = append(part.Questions, totals)
 	}
 	return first

@@ -3,6 +3,7 @@ package organiser
 import (
 	"context"
 	"errors"
+	"fmt"
 	"regexp"
 	"strings"
 
@@ -71,7 +72,7 @@ func Explain(err error) string {
 	case refusals[api.ReasonOf(err)] != "":
 		return refusals[api.ReasonOf(err)]
 	case isRefusal:
-		return sentence(InOurWords(refusal.GetMessage()))
+		return inPlainWords(refusal.GetMessage())
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
 		return unreachable
 	}
@@ -94,6 +95,21 @@ func InOurWords(refusal string) string {
 	})
 }
 
+var tooManyBytes = regexp.MustCompile(`has (\d+) bytes; the limit is (\d+)`)
+
+// inPlainWords is [InOurWords] as a sentence for the console, whose users count no bytes.
+func inPlainWords(refusal string) string {
+	return sentence(tooManyBytes.ReplaceAllStringFunc(InOurWords(refusal), func(words string) string {
+		var size, limit int
+		fmt.Sscanf(words, "has %d bytes; the limit is %d", &size, &limit) // which it has just matched
+		return tooLong(size, limit)
+	}))
+}
+
+func tooLong(size, limit int) string {
+	return fmt.Sprintf("is too long: shorten it by at least %d%%", 100-100*limit/max(size, 1))
+}
+
 // notBegun is for the error of a change that was never stored. Once one is, the console finishes it unasked, so the organiser must be told which it was.
 func notBegun(err error) error {
 	if _, isProblem := errors.AsType[Problem](err); isProblem || isFinal(err) {
@@ -111,6 +127,9 @@ func isFinal(err error) bool {
 // whyFailed is empty unless a poll has.
 func whyFailed(job *api.Job) string {
 	why := failures[job.GetFinal().GetFailure()]
+	if job.GetFinal().GetFailure() == api.Failure_FAILURE_TOO_FEW_BALLOTS && job.Spec().GetPaper() {
+		why = "Too few people voted online to keep each vote secret, so those votes were never opened. Paper ballots cannot decide it alone."
+	}
 	if signs := seal.Examine(job, nil); why != "" && signs.Possible() {
 		why += " " + signs.Headline()
 	}

@@ -300,8 +300,8 @@ func (d *Desk) Review(ctx context.Context, id string) (*Review, error) {
 		review.Voters, review.Spare = members, spec.MaxVoters-members
 	}
 	size := cmp.Or(proposed.crowds.Size(), proposed.voters.Size())
-	if warning := organising.QuorumWarning(spec, size); warning != "" {
-		review.Warnings = append(review.Warnings, warning+".")
+	for _, warning := range organising.Warnings(spec, size) {
+		review.Warnings = append(review.Warnings, sentence(warning))
 	}
 	review.Terms = plan.Terms(spec, proposed.details, size)
 	forecasts, err := plan.Forecast(spec, proposed.voters, proposed.crowds)

@@ -123,6 +123,9 @@ func summaryOf(p *Poll) Status {
 	s.TakesPaper, s.HasPaper = spec.GetPaper(), p.Election.Paper != "" && !p.Election.HasOutdatedPaper()
 	s.PaperOutdated = p.Election.HasOutdatedPaper()
 	s.Quorum, s.MaySetAside, s.SetAside = quorumOf(p), spec.GetMaySetAside(), job.WasSetAside()
+	if s.Cancelled { // which was not at the time that it was to close
+		s.ClosesMs = min(s.ClosesMs, job.GetFinal().GetTimeMs())
+	}
 	if s.SetAside {
 		s.Failure = "You set it aside, so its votes were never opened and nothing is decided."
 	}

@@ -71,6 +71,9 @@ type Certified struct {
 	Schedule *Schedule `json:"schedule,omitempty"`
 }
 
+// OnlineOnly is the Split of a contest that takes paper, and has had none added.
+const OnlineOnly = "online only"
+
 // CertifiedForm is the extension under which a console saves a result's [Certified], as JSON.
 const CertifiedForm = "line"
 
@@ -89,7 +92,7 @@ func Certify(result *observing.Result) Certified {
 		line.Outcome, line.Brief = append(line.Outcome, text+q.certifiedTotals()+v.certifiedParts(i)), append(line.Brief, text)
 	}
 	if v.OnlineOnly {
-		line.Split = "online only"
+		line.Split = OnlineOnly
 	} else if v.Paper != nil {
 		line.Split = fmt.Sprintf("%d online, %d on paper", v.Online.Ballots, v.Paper.Ballots)
 	}
@@ -113,7 +116,7 @@ func (q QuestionResult) certifiedTotals() string {
 }
 
 func (q QuestionResult) listedTotals() string {
-	return " (" + strings.ReplaceAll(optionLines(q.Options, func(o optionResult) string { return string(o.Total) }), "\n", ", ") + ")"
+	return " (" + strings.ReplaceAll(optionLines(q.named(), func(o optionResult) string { return string(o.Total) }), "\n", ", ") + ")"
 }
 
 // WriteText writes it as HTML, for printing. Its type gets smaller as its lines get more, so that some 60 contests fit one page.

@@ -2,11 +2,13 @@ package resultview
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/display"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/client/election"
 	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/organiser"
@@ -84,6 +86,8 @@ type ContestResult struct {
 	For   string `json:"for,omitempty"`
 	*Result
 	Error string `json:"error,omitempty"`
+	// Why is the Error in words for any reader.
+	Why string `json:"-"`
 
 	proved *observing.Result
 }
@@ -95,6 +99,10 @@ func NewElectionResult(e *election.Election, results []*observing.Result, failur
 		contest := ContestResult{Poll: shown.Poll, Title: shown.Title, For: shown.For, proved: results[i]}
 		if err := election.At(failure, i); err != nil {
 			contest.Error = display.Plain(err.Error())
+			contest.Why = contest.Error
+			if failed, ok := errors.AsType[*client.FailedError](err); ok {
+				contest.Why = display.Plain(WhyNoResult(failed.Job) + failed.ShutOut().Clause())
+			}
 		} else {
 			contest.Result = new(New(results[i]))
 			contest.Locked = results[i].Private
@@ -108,7 +116,7 @@ func (v ElectionResult) WriteText(w io.Writer) {
 	fmt.Fprintf(w, "Election %d: %s\n", v.Number, v.Title)
 	for _, contest := range v.Contests {
 		if fmt.Fprintf(w, "\n== %s (%s)\n\n", contest.Title, cmp.Or(contest.For, "not launched")); contest.Result == nil {
-			fmt.Fprintf(w, "No result: %s.\n", contest.Error)
+			fmt.Fprintf(w, "No result: %s.\n", contest.Why)
 		} else {
 			contest.Result.WriteText(w)
 		}
@@ -126,7 +134,7 @@ func (v ElectionResult) WriteCSV(w io.Writer) error {
 			cells := make([]string, len(csvHeader))
 			cells[1] = "(no result)"
 			sheets[i].rows = []resultRow{{cells: cells, labelled: map[string]string{}}}
-			sheets[i].addColumn("warning", roll.EscapeFormula(contest.Error))
+			sheets[i].addColumn("warning", roll.EscapeFormula(contest.Why))
 		}
 		labels = append(labels, slices.DeleteFunc(slices.Clone(sheets[i].labels), func(label string) bool { return slices.Contains(labels, label) })...)
 	}

@@ -19,6 +19,8 @@ const (
 // The pages have the same rule, in web/pages/explorer/headline.js.
 func (q QuestionResult) headline() string {
 	switch kind := q.rule.Kind; {
+	case q.isOnlineOnly: // paper could put any option first, so none is left out
+		return optionLines(q.Options, func(o optionResult) string { return string(o.Total) })
 	case q.onlyOrders() && len(q.Tied) > 0:
 		return "A tie: " + strings.Join(q.Tied, ", ")
 	case q.onlyOrders() && len(q.Winners) == 1 && !q.ByLot:

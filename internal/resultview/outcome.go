@@ -61,6 +61,8 @@ type QuestionResult struct {
 	outcome  observing.QuestionResult
 	weight   uint64
 	decimals counting.Decimals
+	// isOnlineOnly says that paper is still to be added.
+	isOnlineOnly bool
 }
 
 // An optionResult has only the figures that its kind of question gives.
@@ -151,10 +153,32 @@ func (q QuestionResult) onlyOrders() bool {
 	return q.outcome.Places != nil && q.Seats == 0 && q.Funds == 0
 }
 
+// sideOf says how an option of a motion counts, unless its words do.
+func (q QuestionResult) sideOf(option int) string {
+	if q.Kind != "motion" || option >= len(counting.Sides) || strings.EqualFold(q.Options[option].Option, counting.Sides[option]) {
+		return ""
+	}
+	return []string{"for", "against", "an abstention"}[option]
+}
+
+// named has the options as a list gives them, with their sides.
+func (q QuestionResult) named() []optionResult {
+	options := slices.Clone(q.Options)
+	for i := range options {
+		if side := q.sideOf(i); side != "" {
+			options[i].Option += " (" + side + ")"
+		}
+	}
+	return options
+}
+
 // remarks gives an option's cost and what became of it, as further cells.
 func (q QuestionResult) remarks(option int) (cells string) {
 	if cost := q.rows()[option].Cost; cost != nil {
 		cells = fmt.Sprint("\tcosts ", *cost)
+	}
+	if side := q.sideOf(option); side != "" {
+		cells += "\tcounts as " + side
 	}
 	if fate := q.fate(option); fate != "" && q.Funds > 0 {
 		cells += "\t" + fate

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // A Part is the online ballots of a result that has paper, or the paper ones.
@@ -36,6 +37,11 @@ func (v *Result) addParts(result *observing.Result, questions []Question) {
 		Ballots: paper.Ballots, Weight: Weighed(paper.Weight, v.Decimals), StruckOff: paper.StruckOff,
 		Questions: newQuestionResults(questions, paper.Questions, paper.Weight), name: "Paper",
 		rests: fmt.Sprintf("Of %s struck off, none of whom voted online. The totals are the registrar's word, and are not proved", display.Count(paper.StruckOff, "member")),
+	}
+	for i, blank := range paper.Blanks {
+		if q := &v.Paper.Questions[i]; q.Blank == "" && q.Asked == nil && records.MayBeBlank(result.Job.Spec().Questions[i]) {
+			q.Blank, q.outcome.Blank = Weighed(blank, v.Decimals), blank
+		}
 	}
 }
 

@@ -67,6 +67,9 @@ func New(result *observing.Result) Result {
 		v.addParts(result, questions)
 	}
 	v.Questions = newQuestionResults(questions, result.Questions, weight)
+	for i := range v.Questions {
+		v.Questions[i].isOnlineOnly = v.OnlineOnly
+	}
 	for i, decision := range newDecisionViews(result) {
 		v.Questions[i].DecisionView = decision
 	}

@@ -63,11 +63,11 @@ func scheduleOf(whole, online, paper *Part) *Schedule {
 		if q.Asked != nil {
 			totals.Caption += " · " + q.Asked.Sentence()
 		}
-		for o, option := range q.Options {
+		for o, option := range q.named() {
 			totals.Rows = append(totals.Rows, across(cmp.Or(option.Option, "All answers"), func(p *Part) any { return p.Questions[i].Options[o].Total }))
 		}
-		if q.Blank != "" {
-			totals.Rows = append(totals.Rows, across("(blank)", func(p *Part) any { return p.Questions[i].Blank }))
+		if slices.ContainsFunc(parts, func(p *Part) bool { return p.Questions[i].Blank != "" }) {
+			totals.Rows = append(totals.Rows, across("(blank)", func(p *Part) any { return cmp.Or(p.Questions[i].Blank, "–") }))
 		}
 		s.Tables = append(s.Tables, totals)
 		for at, part := range parts {

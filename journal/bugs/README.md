@@ -34,7 +34,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [One stranger's calls for missing blobs make every download wait](missing-blobs-fill-the-download-lane.md)
 - [A replica waited 3 s at its gate for a peer that had just failed](gate-waits-for-a-failed-peer.md)
 - [With two of seven parties lost, neither can be replaced](two-lost-parties-cannot-be-replaced.md)
-- [A summary of members by address is taken for a second roll](summary-sheet-taken-for-a-roll.md)
 - [The tally takes three or four round trips more than in version 2](tally-waits-for-the-boxes.md)
 - [Two limits on a receipt are missed by up to a fifth of a second](receipts-past-their-limits.md)
 - [Seals come late amid replicas' faults](seals-late-amid-replicas-faults.md)
@@ -61,6 +60,10 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A contest's size never falls](contest-size-never-falls.md)
 - [A restarted gateway asked the ledger about every voter](restart-slows-open-polls.md)
 - [Five outputs that left out or spoilt what an organiser needs](outputs-that-lose-or-spoil.md)
+- [The console lost what was typed or chosen](pages-lost-what-was-typed.md)
+- [Pages, mail and the log misled about paper and meetings](pages-misled-on-paper-and-meetings.md)
+- [Some pictures and a poll's file took gigabytes](decoders-under-a-cap.md)
+- [A summary of members by address is taken for a second roll](summary-sheet-taken-for-a-roll.md)
 - [A thin picture used up the console's memory](thin-picture-kills-the-console.md)
 - [A draft with a conditional question and an error made the console panic](conditional-draft-panics.md)
 - [Far keepers or slow disks cut a gateway to 70 ballots a second](far-keepers-shrink-the-window.md)

@@ -118,7 +118,7 @@ func TestASecretaryRunsAnElection(t *testing.T) {
 	o.await("#turnout", "Région: Zone 01")
 	o.inspectAtBothWidths("console-election-turnout")
 	o.click("#tab-voters", "#voter-0", "#terms")
-	o.fill("terms-group", "Zone 01")
+	o.fill("terms-group-0", "Zone 01")
 	o.click("#change-terms")
 	o.await("dialog", "has voted")
 	o.click("#close", "#extend", "#confirm")

@@ -97,6 +97,7 @@ func TestATeamHoldsAWeightedMeeting(t *testing.T) {
 	stranger := s.signInAt(s.browser.incognito(t, ""), "eve", "")
 	stranger.await("main", "eve@example.org has no role")
 	chair, door, watcher := s.admit("dee", "deputy", draft), s.admit("hal", "help desk", roll+"/voters"), s.admit("sue", "scrutineer", roll+"/voters")
+	s.await("main", "Sees the roll, who has voted, and drafts")
 	s.inspectAtBothWidths("console-team")
 	s.restart() // which signs nobody out
 
@@ -177,7 +178,7 @@ func TestATeamHoldsAWeightedMeeting(t *testing.T) {
 
 	watcher.click("#tab-log")
 	watcher.await(".tiles", "Links exported6")
-	wantAll(t, watcher.text("#log"), "hal@example.orgHelp deskAsked for a link to be sent again", "dee@example.orgDeputyClosed the voting", "Saved links to a file 6 links exported")
+	wantAll(t, watcher.text("#log"), "hal@example.orgHelp deskAsked to send a link again", "dee@example.orgDeputyAsked to close the voting", "Saved links to a file 6 links exported")
 	watcher.inspectAtBothWidths("console-log")
 	s.visit("#/log")
 	var last struct{ Digest string }

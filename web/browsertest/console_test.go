@@ -199,7 +199,9 @@ func (o *office) write() {
 	o.do(chromedp.Reload())
 	o.await("#q6-options", "The cycle path")
 	o.inspect("console-write")
-	o.click("#q6-remove", "#q5-remove", "#q4-remove", "#q3-remove", "#q2-remove")
+	for q := 6; q >= 2; q-- {
+		o.click(fmt.Sprintf("#q%d-remove", q), "#confirm")
+	}
 }
 
 func (o *office) importRoll() {

@@ -155,10 +155,14 @@ func lineOf(ctx context.Context, s *command.Session, c *client.Client, report *a
 	job := report.Job
 	if job.Stage == api.Stage_STAGE_FAILED {
 		shown := resultview.Summarize(job)
-		return resultview.Certified{
+		line := resultview.Certified{
 			Poll: job.Id, Title: shown.Title, For: plan.DescribeElectorate(job.Spec()), Voters: shown.Voters, Ballots: shown.Ballots,
-			Outcome: []string{"No result: " + shown.Failure + "."},
-		}, nil
+			Outcome: []string{"No result: " + resultview.WhyNoResult(job) + "."},
+		}
+		if job.Spec().GetPaper() {
+			line.Split = resultview.OnlineOnly
+		}
+		return line, nil
 	}
 	result, err := pollcmd.ReadResult(ctx, s, c, job.Id, false)
 	if err != nil {

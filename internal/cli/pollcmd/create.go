@@ -339,6 +339,9 @@ func (cr *creation) quote(ctx context.Context, s *command.Session, c *client.Cli
 			s.Warn("members left this roll under version 3.0; telling the ledger, so that turnout leaves them out, costs %d more, once", marks)
 		}
 	}
+	for _, warning := range organising.Warnings(quote.Spec, voters) {
+		s.Warn("%s", warning)
+	}
 	v, err := newQuoteView(ctx, c, quote, cr.plan.Details(spec), voters)
 	if err := cmp.Or(err, v.foretell(quote.Spec, list.Roll, crowds)); err != nil {
 		return nil, err

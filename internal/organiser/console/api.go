@@ -50,34 +50,34 @@ func (c *Console) settingsRoutes() []route {
 		reads(staff.Look, "/api/home", c.home),
 		reads(staff.Look, "/api/ticket", c.newTicket), // the file's own route checks the role
 		reads(staff.Own, "/api/look-up", func(r call) (any, error) { return organiser.LookUp(r.ctx, r.FormValue("address")) }),
-		does(staff.Own, "POST /api/join", "joined a network", taking(func(r call, to struct{ Address, ID string }) error { return r.desk.Join(r.ctx, to.Address, to.ID) })),
+		does(staff.Own, "POST /api/join", "join a network", taking(func(r call, to struct{ Address, ID string }) error { return r.desk.Join(r.ctx, to.Address, to.ID) })),
 		reads(staff.Run, "/api/balance", func(r call) (any, error) { return r.desk.Balance(r.Context()) }),
 		does(staff.Own, "POST /api/restore", loggedByTheDesk, c.restore),
-		does(staff.Own, "PUT /api/passphrase", "chose the passphrase of backups", taking(func(_ call, text string) error { c.SetPassphrase(text); return nil })),
+		does(staff.Own, "PUT /api/passphrase", "choose the passphrase of backups", taking(func(_ call, text string) error { c.SetPassphrase(text); return nil })),
 		reads(staff.Own, "/api/callback", showing(c.readCallback)),
-		does(staff.Own, "PUT /api/callback", "changed the callback", c.saver.over("callback", c.readCallback, taking(func(r call, url string) error { return r.desk.SetCallback(url) }))),
+		does(staff.Own, "PUT /api/callback", "change the callback", c.saver.over("callback", c.readCallback, taking(func(r call, url string) error { return r.desk.SetCallback(url) }))),
 	}
 }
 
 func (c *Console) pollRoutes() []route {
 	const edited, listed = "edited the draft", "edited the draft's voters"
 	return []route{
-		does(staff.Run, "POST /api/polls", "began a draft", c.newDraft),
+		does(staff.Run, "POST /api/polls", "begin a draft", c.newDraft),
 		reads(staff.Look, "/api/polls/{poll}", showing(c.readPoll)),
-		does(staff.Run, "DELETE /api/polls/{poll}", "deleted it", c.delete),
-		does(staff.Run, "DELETE /api/polls/{poll}/notice", "dismissed a notice", func(r call) (any, error) { return nil, r.desk.Dismiss(r.poll) }),
-		does(staff.Run, "POST /api/polls/{poll}/copy", "duplicated it", func(r call) (any, error) { return r.desk.Copy(r.poll) }),
+		does(staff.Run, "DELETE /api/polls/{poll}", "delete it", c.delete),
+		does(staff.Run, "DELETE /api/polls/{poll}/notice", "dismiss a notice", func(r call) (any, error) { return nil, r.desk.Dismiss(r.poll) }),
+		does(staff.Run, "POST /api/polls/{poll}/copy", "duplicate it", func(r call) (any, error) { return r.desk.Copy(r.poll) }),
 		edits(staff.Run, "PUT /api/polls/{poll}/plan", edited, merging(&c.saver, func(s organiser.Status) plan.Poll { return s.Plan }, (*organiser.Desk).SaveDraft)),
 		reads(staff.Look, "/api/polls/{poll}/preview", func(r call) (any, error) { return r.desk.Preview(r.poll) }),
 		reads(staff.Run, "/api/polls/{poll}/fit", func(r call) (any, error) { return nil, r.desk.CheckFit(r.poll) }),
-		does(staff.Run, "PUT /api/polls/{poll}/roll", "imported voters", c.saver.over("reading", c.readPoll, c.importRoll)),
-		does(staff.Run, "POST /api/polls/{poll}/sample", "imported the sample voters", c.importSample),
+		does(staff.Run, "PUT /api/polls/{poll}/roll", "import voters", c.saver.over("reading", c.readPoll, c.importRoll)),
+		does(staff.Run, "POST /api/polls/{poll}/sample", "import the sample voters", c.importSample),
 		reads(staff.Read, "/api/polls/{poll}/roll", func(r call) (any, error) { return r.desk.ReadRoll(r.poll) }),
 		edits(staff.Run, "PUT /api/polls/{poll}/reading", listed, c.saver.over("reading", c.readPoll, taking(func(r call, how organiser.Reading) error { return r.desk.SetReading(r.poll, how) }))),
 		reads(staff.Run, "/api/polls/{poll}/review", c.review),
-		does(staff.Run, "POST /api/polls/{poll}/launch", "launched it", c.launch),
-		does(staff.Run, "POST /api/polls/{poll}/release", "released the result", func(r call) (any, error) { return nil, r.desk.Release(r.ctx, r.poll) }),
-		does(staff.Run, "POST /api/polls/{poll}/cancel", "cancelled it", func(r call) (any, error) { return nil, r.desk.Cancel(r.ctx, r.poll) }),
+		does(staff.Run, "POST /api/polls/{poll}/launch", "launch it", c.launch),
+		does(staff.Run, "POST /api/polls/{poll}/release", "release the result", func(r call) (any, error) { return nil, r.desk.Release(r.ctx, r.poll) }),
+		does(staff.Run, "POST /api/polls/{poll}/cancel", "cancel it", func(r call) (any, error) { return nil, r.desk.Cancel(r.ctx, r.poll) }),
 		reads(staff.Read, "/api/polls/{poll}/result", c.result),
 	}
 }
@@ -86,7 +86,7 @@ func (c *Console) voterRoutes() []route {
 	return []route{
 		reads(staff.Look, "/api/polls/{poll}/voters", c.voters),
 		does(staff.Run, "POST /api/polls/{poll}/voters", loggedByTheDesk, c.takingVoter(c.addVoter)),
-		does(staff.Run, "POST /api/polls/{poll}/recall", "named a voter whom another copy added", c.takingVoter(func(r call, v newcomer) error { return r.desk.Recall(r.ctx, r.poll, v.Voter) })),
+		does(staff.Run, "POST /api/polls/{poll}/recall", "name a voter whom another copy added", c.takingVoter(func(r call, v newcomer) error { return r.desk.Recall(r.ctx, r.poll, v.Voter) })),
 		does(staff.Run, "POST /api/polls/{poll}/untold", loggedByTheDesk, taking(func(r call, a aboutUntold) error { return r.desk.RecallReplacement(r.poll, a.Number, a.Email) })),
 		does(staff.Help, "POST /api/polls/{poll}/resend", loggedByTheDesk, taking(func(r call, a aboutVoter) error { return r.desk.Resend(r.poll, a.Voter) })),
 		does(staff.Run, "POST /api/polls/{poll}/replace", loggedByTheDesk, taking(func(r call, a aboutVoter) error { return r.desk.Replace(r.ctx, r.poll, a.Voter, a.Email) })),

@@ -22,7 +22,7 @@ func (c *Console) attendanceRoutes() []route {
 		does(staff.Run, "PUT /api/polls/{poll}/quorum", loggedByTheDesk, taking(func(r call, q store.MeetingQuorum) error { return r.desk.SetMeetingQuorum(r.poll, q) })),
 		does(staff.Run, "DELETE /api/polls/{poll}/attendance", loggedByTheDesk, func(r call) (any, error) { return nil, r.desk.EndMeeting(r.ctx, r.poll) }),
 		does(staff.Run, "POST /api/polls/{poll}/screen", "put it on the room's screen", func(r call) (any, error) { return nil, r.desk.Show(r.poll, true) }),
-		does(staff.Run, "DELETE /api/polls/{poll}/screen", "took it off the room's screen", func(r call) (any, error) { return nil, r.desk.Show(r.poll, false) }),
+		does(staff.Run, "DELETE /api/polls/{poll}/screen", "take it off the room's screen", func(r call) (any, error) { return nil, r.desk.Show(r.poll, false) }),
 		gives(staff.Read, "/files/{poll}/attendance", func(w http.ResponseWriter, r call) error {
 			saveAs(w, "attendance.csv")
 			return r.desk.WriteAttendance(w, r.poll)

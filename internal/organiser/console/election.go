@@ -18,9 +18,9 @@ import (
 // electionRoutes are those that a poll lacks. For all else, an election takes a poll's.
 func (c *Console) electionRoutes() []route {
 	return []route{
-		does(staff.Run, "POST /api/elections", "began an election", func(r call) (any, error) { return r.desk.NewElection(c.blankElection()) }),
-		does(staff.Run, "POST /api/polls/{poll}/elections", "began an election", func(r call) (any, error) { return r.desk.NewElectionOn(r.poll, c.blankElection()) }),
-		does(staff.Run, "POST /api/polls/{poll}/missing", "launched the missing contests", func(r call) (any, error) { return nil, r.desk.FinishLaunch(r.poll) }),
+		does(staff.Run, "POST /api/elections", "begin an election", func(r call) (any, error) { return r.desk.NewElection(c.blankElection()) }),
+		does(staff.Run, "POST /api/polls/{poll}/elections", "begin an election", func(r call) (any, error) { return r.desk.NewElectionOn(r.poll, c.blankElection()) }),
+		does(staff.Run, "POST /api/polls/{poll}/missing", "launch the missing contests", func(r call) (any, error) { return nil, r.desk.FinishLaunch(r.poll) }),
 		reads(staff.Look, "/api/polls/{poll}/constituencies", func(r call) (any, error) { return r.desk.Constituencies(r.poll) }),
 		reads(staff.Look, "/api/polls/{poll}/contests", func(r call) (any, error) { return r.desk.Contests(r.poll) }),
 		reads(staff.Read, "/api/polls/{poll}/outcomes", outcomes),
@@ -88,6 +88,9 @@ func linesOf(d *organiser.Desk, contests []organiser.ContestStatus) ([]resultvie
 			line.Outcome = []string{"No result. It was never launched."}
 		case contest.Stage == organiser.Failed:
 			line.Outcome = []string{"No result. " + contest.Failure}
+			if contest.TakesPaper {
+				line.Split = resultview.OnlineOnly
+			}
 		case contest.HasResult:
 			saved, err := d.Result(contest.ID, resultview.CertifiedForm)
 			if errors.Is(err, organiser.ErrListChanged) {

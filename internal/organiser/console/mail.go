@@ -14,15 +14,15 @@ func (c *Console) mailRoutes() []route {
 	return []route{
 		reads(staff.Help, "/api/mail", showing(c.readMail)),
 		does(staff.Own, "PUT /api/mail", loggedByTheDesk, c.saver.over("mail", c.readMail, taking(func(r call, m outbox.Mail) error { return r.desk.SetMail(m) }))),
-		does(staff.Own, "POST /api/mail/authorise", "began a sign-in to the mail provider", c.authoriseMail),
+		does(staff.Own, "POST /api/mail/authorise", "begin a sign-in to the mail provider", c.authoriseMail),
 
 		does(staff.Run, "PUT /api/polls/{poll}/wording", loggedByTheDesk, merging(&c.saver, func(s organiser.Status) organiser.Wording { return s.Wording }, (*organiser.Desk).SetWording)),
-		does(staff.Run, "POST /api/polls/{poll}/test", "sent a test invitation", taking(func(r call, to string) error { return r.desk.Outbox.SendTest(r.ctx, r.poll, to) })),
-		does(staff.Run, "POST /api/polls/{poll}/reminder", "sent a test reminder", taking(func(r call, to string) error { return r.desk.Outbox.SendTestReminder(r.ctx, r.poll, to) })),
-		does(staff.Run, "POST /api/polls/{poll}/invite", "sent the invitations", func(r call) (any, error) { return nil, r.desk.Outbox.Invite(r.poll) }),
-		does(staff.Run, "PUT /api/polls/{poll}/paused", "paused or resumed the mail", taking(func(r call, paused bool) error { return r.desk.Outbox.Pause(r.poll, paused) })),
+		does(staff.Run, "POST /api/polls/{poll}/test", "send a test invitation", taking(func(r call, to string) error { return r.desk.Outbox.SendTest(r.ctx, r.poll, to) })),
+		does(staff.Run, "POST /api/polls/{poll}/reminder", "send a test reminder", taking(func(r call, to string) error { return r.desk.Outbox.SendTestReminder(r.ctx, r.poll, to) })),
+		does(staff.Run, "POST /api/polls/{poll}/invite", "send the invitations", func(r call) (any, error) { return nil, r.desk.Outbox.Invite(r.poll) }),
+		does(staff.Run, "PUT /api/polls/{poll}/paused", "pause or resume the mail", taking(func(r call, paused bool) error { return r.desk.Outbox.Pause(r.poll, paused) })),
 		does(staff.Run, "POST /api/polls/{poll}/reminders", "set a reminder", taking(c.remind)),
-		does(staff.Run, "DELETE /api/polls/{poll}/reminders", "withdrew a reminder", taking(func(r call, a aboutReminder) error { return r.desk.Outbox.DropReminder(r.poll, a.DueMs) })),
+		does(staff.Run, "DELETE /api/polls/{poll}/reminders", "withdraw a reminder", taking(func(r call, a aboutReminder) error { return r.desk.Outbox.DropReminder(r.poll, a.DueMs) })),
 	}
 }
 

@@ -12,9 +12,9 @@ import (
 // meetingRoutes are for standing rolls, motions and moving a close.
 func (c *Console) meetingRoutes() []route {
 	return []route{
-		does(staff.Run, "POST /api/rolls", "began a standing roll", func(r call) (any, error) { return r.desk.NewRoll(plan.Poll{}) }),
+		does(staff.Run, "POST /api/rolls", "begin a standing roll", func(r call) (any, error) { return r.desk.NewRoll(plan.Poll{}) }),
 		reads(staff.Look, "/api/polls/{poll}/polls", func(r call) (any, error) { return r.desk.PollsOn(r.poll) }),
-		does(staff.Run, "POST /api/polls/{poll}/polls", "began a draft", c.newDraftOnRoll),
+		does(staff.Run, "POST /api/polls/{poll}/polls", "begin a draft", c.newDraftOnRoll),
 		does(staff.Run, "POST /api/polls/{poll}/motions", "put a motion on the agenda", c.newMotion),
 		does(staff.Run, "PUT /api/polls/{poll}/member", loggedByTheDesk, taking(c.changeMember)),
 		does(staff.Run, "DELETE /api/polls/{poll}/member", loggedByTheDesk, taking(func(r call, a aboutVoter) error { return r.desk.AmendMember(r.ctx, r.poll, a.Voter, nil) })),
@@ -22,7 +22,7 @@ func (c *Console) meetingRoutes() []route {
 		does(staff.Run, "POST /api/polls/{poll}/opening", loggedByTheDesk, func(r call) (any, error) { return nil, r.desk.AwaitOpening(r.Context(), r.poll) }),
 		does(staff.Run, "POST /api/polls/{poll}/extend", "put off the close", taking(func(r call, closesMs int64) error { return r.desk.Extend(r.ctx, r.poll, time.UnixMilli(closesMs)) })),
 		does(staff.Run, "POST /api/polls/{poll}/aside", "set it aside", func(r call) (any, error) { return nil, r.desk.SetAside(r.ctx, r.poll) }),
-		does(staff.Run, "POST /api/polls/{poll}/close", "closed the voting", func(r call) (any, error) { return nil, r.desk.CloseNow(r.ctx, r.poll) }),
+		does(staff.Run, "POST /api/polls/{poll}/close", "close the voting", func(r call) (any, error) { return nil, r.desk.CloseNow(r.ctx, r.poll) }),
 	}
 }
 

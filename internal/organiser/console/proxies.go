@@ -29,7 +29,7 @@ func (c *Console) proxyRoutes() []route {
 			return r.desk.Delegate(r.ctx, r.poll, rollchange.Delegation(g))
 		})),
 		does(staff.Run, "DELETE "+path, loggedByTheDesk, func(r call) (any, error) { return nil, r.desk.EndProxies(r.ctx, r.poll) }),
-		does(staff.Run, "PUT "+path, "changed the rules for proxies", taking(func(r call, rules proxyRules) error {
+		does(staff.Run, "PUT "+path, "change the rules for proxies", taking(func(r call, rules proxyRules) error {
 			if err := r.desk.CapProxies(r.poll, rules.Most); err != nil {
 				return err
 			}

@@ -76,20 +76,13 @@ func gives(needs staff.Right, path string, f file) route { return route{needs, "
 // loggedByTheDesk is for an action whose own transaction writes its entry, as a change of a roll does.
 const loggedByTheDesk = "-"
 
-// does is an action. The log says what the caller did before it is begun, and says so again if it fails.
+// does is an action, which is logged as [organiser.Desk.Attempt] does. What goes on from "asked to".
 func does(needs staff.Right, pattern, what string, e endpoint) route {
 	if what == loggedByTheDesk {
 		return route{needs, pattern, e.serve}
 	}
 	return route{needs, pattern, func(w http.ResponseWriter, r call) error {
-		if err := r.desk.LogAction(r.poll, what, ""); err != nil {
-			return err
-		}
-		err := e.serve(w, r)
-		if err != nil {
-			r.desk.LogAction(r.poll, "was told of a problem with that", organiser.Explain(err)) // without this, the log only overstates
-		}
-		return err
+		return r.desk.Attempt(r.poll, what, "", func() error { return e.serve(w, r) })
 	}}
 }
 

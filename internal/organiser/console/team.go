@@ -22,7 +22,7 @@ func (c *Console) teamRoutes() []route {
 	return []route{
 		reads(staff.Read, "/api/team", func(r call) (any, error) { return r.desk.Team() }),
 		does(staff.Own, "PUT /api/team", loggedByTheDesk, taking(func(r call, to staff.Person) error { return r.desk.GiveRole(to) })),
-		does(staff.Look, "POST /api/sign-out", "signed out", func(r call) (any, error) { return nil, r.desk.SignOut(callerOf(r.Request).secret) }),
+		does(staff.Look, "POST /api/sign-out", "sign out", func(r call) (any, error) { return nil, r.desk.SignOut(callerOf(r.Request).secret) }),
 
 		reads(staff.Read, "/api/log", readLog),
 		reads(staff.Read, "/api/polls/{poll}/log", readLog),

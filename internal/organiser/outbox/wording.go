@@ -153,7 +153,7 @@ func Compose(p *store.Poll, links Links, waiting store.Waiting, v store.Voter) p
 		text.Body = words.NewLink + "\n\n" + text.Body
 	}
 	link, second := links(v)
-	m := Fill(p, text, language, v, link, second)
+	m := Fill(p, text, language, v, organising.LinkIn(link, v.Language), organising.LinkIn(second, v.Language))
 	m.ID = fmt.Sprintf("%.16x", sha256.Sum256(fmt.Append(nil, link, waiting.ID, waiting.Kind)))
 	return m
 }

@@ -2,6 +2,8 @@ package plan
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -73,14 +75,45 @@ func (p Question) terms() (terms []Term) {
 		add(true, "To carry", needed)
 		return terms
 	}
-	add(p.Max == nil, "Kind", p.Kind)
-	add(p.Max != nil, "Kind", p.Kind, ", from ", or(p.Min, 0), " to ", or(p.Max, 0))
+	add(true, "Kind", p.kindInWords())
 	add(options != nil, "Options", strings.Join(options, ", "))
 	add(p.Labels != nil, "Steps", "“", strings.Join(p.Labels, "”, “"), "”")
-	add(p.Points != nil, "Points", p.Points)
+	add(p.Points != nil, "Points for each place", strings.Join(strings.Fields(strings.Trim(fmt.Sprint(p.Points), "[]")), ", "))
+	for _, name := range slices.Sorted(maps.Keys(p.Categories)) {
+		limits := p.Categories[name].inWords()
+		add(limits != "", "In the category “"+name+"”", limits)
+	}
 	add(p.MaxCost > 0, "A voter may spend", p.MaxCost)
 	add(p.Seats > 0, "Seats", p.Seats)
 	add(p.Funds > 0, "Funds", p.Funds)
-	add(p.Rule != "", "Counting rule", p.Rule)
+	add(p.Rule != "", "Counting rule", map[count.Rule]string{count.Scottish: "Scottish", count.Meek: "Meek"}[count.Rule(p.Rule)])
 	return terms
+}
+
+// kindInWords says how it is answered, and within what range.
+func (p Question) kindInWords() string {
+	span := fmt.Sprint("from ", or(p.Min, 0), " to ", or(p.Max, 0))
+	if or(p.Min, 0) == or(p.Max, 0) {
+		span = fmt.Sprint(or(p.Max, 0))
+	}
+	return map[string]string{
+		"pick": "Choose " + span, "scale": "Rate " + span, "number": "Give a number " + span, "budget": "Share out " + span + " points",
+		"quadratic": fmt.Sprint("Spend up to ", or(p.Max, 0), " credits for or against"), "stv": "Rank " + span + ", with transfers",
+		"ranking": "Rank, head to head", "borda": "Rank, by points", "motion": "For, against or abstain",
+	}[p.kind()]
+}
+
+// inWords is empty if there are none.
+func (l Limits) inWords() string {
+	var all []string
+	if l.Min > 0 {
+		all = append(all, fmt.Sprint("choose at least ", l.Min))
+	}
+	if l.Max != nil {
+		all = append(all, fmt.Sprint("choose at most ", *l.Max))
+	}
+	if l.MaxCost != nil {
+		all = append(all, fmt.Sprint("spend at most ", *l.MaxCost))
+	}
+	return strings.Join(all, ", ")
 }

@@ -63,6 +63,20 @@ func (t Messages) InviteThoseOnceMailed(front *Poll, members []uint32) error {
 	return err
 }
 
+// LeaveToTheRoll drops a poll's waiting invitation with one of these members' new links, if the roll is sending that link too.
+// One who has had no mail from that poll still gets its own.
+func (t Messages) LeaveToTheRoll(front *Poll, members []uint32) error {
+	if front.Paused {
+		return nil
+	}
+	const other = "SELECT 1 FROM messages o INDEXED BY messages_by_voter WHERE o.voter = m.voter"
+	return exec(t.s, `UPDATE messages AS m SET state = 'dropped', detail = 'The roll sends this link.'
+		WHERE poll IN (SELECT id FROM polls WHERE roll = (SELECT roll FROM polls WHERE id = ?1) AND id != ?1)
+		AND voter IN (SELECT value FROM json_each(?2)) AND state = 'waiting' AND kind = ?3
+		AND EXISTS (`+other+` AND o.poll = ?1 AND o.serial = m.serial AND o.state = 'waiting')
+		AND EXISTS (`+other+` AND o.poll = m.poll AND o.state = 'sent')`, front.ID, asJSON(members), KindInvitation)
+}
+
 // InviteAgain queues one voter's invitation, unless they have a message waiting.
 func (t Messages) InviteAgain(poll string, voter uint32) error {
 	is, err := conditionsIn(t.s, poll)

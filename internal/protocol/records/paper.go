@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
+	"fmt"
 	"math"
 	"slices"
 
@@ -68,9 +70,8 @@ func CheckPaper(job *api.Job, paper *api.Paper, hasVoted func(serial uint32) boo
 		return nil, invalid("the return needs totals for each question of poll %d", job.Id)
 	}
 	for i, totals := range contest.Questions {
-		if !couldGive(spec.Questions[i], totals, contest.Weight) {
-			return nil, invalid("papers of weight %s cannot give these totals for question %d of poll %d, in which each picks from %d to %d options",
-				weight, i+1, job.Id, spec.Questions[i].Min, spec.Questions[i].Max)
+		if err := CheckTotals(spec, i, totals, contest.Weight); err != nil {
+			return nil, invalid("papers of weight %s cannot give these totals for question %d of poll %d: %v", weight, i+1, job.Id, err)
 		}
 	}
 	return contest, nil
@@ -163,17 +164,32 @@ func sumOf(weights []uint64) (total uint64) {
 	return total
 }
 
-func couldGive(q *api.Question, totals *api.Paper_Totals, weight uint64) bool {
-	if len(totals.GetOptions()) != len(q.Options) || totals.GetBlank() > weight || (totals.GetBlank() > 0 && !MayBeBlank(q)) {
-		return false
+// CheckTotals says why papers of some weight could not give one question's totals.
+func CheckTotals(spec *api.JobSpec, question int, totals *api.Paper_Totals, weight uint64) error {
+	q, blank := spec.Questions[question], totals.GetBlank()
+	shown := func(units uint64) string { return count.Format(units, count.Decimals(spec.WeightDecimals)) }
+	switch {
+	case len(totals.GetOptions()) != len(q.Options):
+		return errors.New("each option needs a total")
+	case blank > 0 && !MayBeBlank(q):
+		return errors.New("it cannot be left blank")
+	case blank > weight:
+		return fmt.Errorf("%s are blank, of only %s", shown(blank), shown(weight))
 	}
-	answered, picks := weight-totals.GetBlank(), uint64(0)
-	for _, total := range totals.GetOptions() {
+	answered, picks := weight-blank, uint64(0)
+	for option, total := range totals.GetOptions() {
 		if picks += total; total > answered {
-			return false
+			return fmt.Errorf("%q has %s, and only %s answered", q.Options[option], shown(total), shown(answered))
 		}
 	}
-	return picks >= answered*uint64(max(q.Min, 1)) && picks <= answered*uint64(q.Max)
+	switch least, most := answered*uint64(max(q.Min, 1)), answered*uint64(q.Max); {
+	case picks >= least && picks <= most:
+		return nil
+	case least == most:
+		return fmt.Errorf("these add up to %s, not %s", shown(picks), shown(most))
+	default:
+		return fmt.Errorf("these add up to %s, which is not from %s to %s", shown(picks), shown(least), shown(most))
+	}
 }
 
 // DecideWithPaper is [Decide] for the online and the paper ballots together, given a part that [CheckPaper] has returned.

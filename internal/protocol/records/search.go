@@ -13,6 +13,9 @@ func Searchable(text string) string {
 		if unicode.IsMark(c) {
 			return -1
 		}
+		if strings.ContainsRune("‘’ʼ", c) { // phones curl an apostrophe as it is typed
+			return '\''
+		}
 		return unicode.ToUpper(c) // a small sigma has two forms
 	}, norm.NFD.String(text))
 }

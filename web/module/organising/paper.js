@@ -92,10 +92,10 @@ function faultOf(job, part, struckOff) {
   const [least, most] = [sum(weights.slice(0, ballots)), sum(weights.slice(weights.length - ballots))];
   if (cast < least || cast > most || cast > BigInt(job.requested.spec.maxWeight)) return `${ballots} papers cannot weigh ${weight}`;
   if (totals?.length !== questions.length) return "it needs totals for each question";
-  const wrong = questions.findIndex((/** @type {any} */ { options, min, max, optional, categories = [] }, /** @type {number} */ i) => {
+  const wrong = questions.findIndex((/** @type {any} */ question, /** @type {number} */ i) => {
+    const { options, min, max } = question;
     const [answered, picks] = [cast - BigInt(totals[i].blank ?? 0), sum(totals[i].options)];
-    const mayBeBlank = optional || [{ min }, ...categories].every((limit) => limit.min === 0);
-    return totals[i].options.length !== options.length || (answered < cast && !mayBeBlank) || totals[i].options.some((total) => BigInt(total) > answered)
+    return totals[i].options.length !== options.length || (answered < cast && !mayBeBlank(question)) || totals[i].options.some((total) => BigInt(total) > answered)
       || picks < answered * BigInt(min || 1) || picks > answered * BigInt(max);
   });
   return wrong < 0 ? undefined : `papers of weight ${weight} cannot give these totals for question ${wrong + 1}`;
@@ -140,6 +140,9 @@ export function signPaper(registrar, senders, counts, ended) {
   return JSON.stringify(paper, (key, value) => (!/^\d+$/.test(key) && (value === 0 || value === "0" || value.length === 0) ? undefined : value));
 }
 
+/** @type {(question: {min: number, optional?: boolean, categories?: {min: number}[]}) => boolean} */
+const mayBeBlank = ({ min, optional = false, categories = [] }) => optional || [{ min }, ...categories].every((limit) => limit.min === 0);
+
 /** Combines a poll's online result with a return that has been checked. @type {(job: Job, online: Result, paper: Paper) => Promise<Result>} */
 export async function withPaper(job, online, { struckOff = [], contests }) {
   const { spec } = job.requested;
@@ -160,6 +163,10 @@ export async function withPaper(job, online, { struckOff = [], contests }) {
     paper: { ...partOf(await read(onPaper, cast, true)), struck_off: weightsIn(job, membersAtClose(struckOff, part)).length, proved: false },
     trusted: [...online.trusted, "that the paper ballots gave these totals, which is the registrar's signed word"],
   };
+  // Online ballots do not show the blanks of every question, but papers do.
+  questionsOf(spec).forEach((/** @type {any} */ question, /** @type {number} */ i) => {
+    if (mayBeBlank(question)) whole.paper.questions[i].blank ??= Number(part.questions[i].blank ?? 0) / 10 ** (online.weight_decimals ?? 0);
+  });
   delete whole.online_only;
   return whole;
 }

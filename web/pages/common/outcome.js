@@ -2,7 +2,7 @@
 
 import { toCarry } from "../form/motion.js";
 import { facts, h, quoted } from "./dom.js";
-import { canSay, say, sayNumber } from "./say.js";
+import { say, sayNumber } from "./say.js";
 
 /** @import { QuestionResult } from "../../module/quorumglass.js" */
 
@@ -23,8 +23,12 @@ export function figuresOf({ kind, options, blank, asked }) {
     if (kind !== "scale" && kind !== "number") return typeof total === "string" ? total : sayNumber(total);
     return mean === undefined ? say("form.noAnswer") : say("result.mean", { mean: Math.round(100 * mean) / 100 });
   };
-  const name = (/** @type {string} */ text) => (kind === "motion" && /^[A-Z]/.test(text) && canSay(`motion.${text}`) ? say(`motion.${text}`) : quoted(text));
+  /** @type {(text: string, i: number) => unknown} */
+  const name = (text, i) => {
+    const side = kind === "motion" && ["For", "Against", "Abstain"][i];
+    return side === text ? say(`motion.${side}`) : [quoted(text), side && say(`motion.${side}`) !== text && ` (${say(`motion.${side}`)})`];
+  };
   const condition = (/** @type {{question: number, options: string[]}} */ { question, options: named }) =>
     h("p.muted.small", say("result.onlyIf", { number: question }), " ", named.map((text, i) => [i > 0 && " · ", quoted(text)]));
-  return [asked?.only_if.map(condition), facts(...options.map((row) => [name(row.option), figure(row)]), blank && [say("pick.leftBlank"), sayNumber(blank)])];
+  return [asked?.only_if.map(condition), facts(...options.map((row, i) => [name(row.option, i), figure(row)]), blank && [say("pick.leftBlank"), sayNumber(blank)])];
 }

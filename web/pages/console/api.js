@@ -1,10 +1,15 @@
 // Speaks to the console's own server.
 
 import { h } from "../common/dom.js";
+import { date } from "../explorer/format.js";
 import { me } from "./rights.js";
 
-/** An error whose message is written for the organiser. */
-export class Problem extends Error {}
+/** An error whose message is written for the organiser. A server that keeps UTC gives its times so, and the pages give theirs in the reader's zone. */
+export class Problem extends Error {
+  constructor(message) {
+    super(message.replace(/(\d{4}-\d\d-\d\d) (\d\d:\d\d:\d\d) UTC/g, (_, day, time) => date(Date.parse(`${day}T${time}Z`))));
+  }
+}
 
 /** A shared console's answer to somebody who has not signed in. */
 export class SignedOut extends Problem {}

@@ -150,7 +150,7 @@ export async function contestsTab({ poll: { id, plan, versions }, path }) {
   };
   /** @param {Column} column */
   const addForEach = ({ name, groups }) => add(groups
-    .filter(({ group, voters }) => voters > 0 && !contests.some((contest) => JSON.stringify(contest.for) === JSON.stringify({ [name]: [group] })))
+    .filter(({ group, voters }) => voters > 0 && group !== "(no group)" && !contests.some((contest) => JSON.stringify(contest.for) === JSON.stringify({ [name]: [group] })))
     .map(({ group }) => newContest(`Seat for ${group}`, { [name]: [group] })));
   const edit = editing(plan, "poll", changed);
   draw();

@@ -116,9 +116,9 @@ export function editing(object, prefix, changed = () => {}) {
     tick: (key, label, hint) => h("label.tick",
       h("input", bind(key, ({ checked }) => checked, { type: "checkbox", checked: Boolean(object[key]) })), h("span", label, hint && h("small", ` ${hint}`))),
     /** Choices are [value, name]. */
-    choice: (key, label, choices, hint) => field(label,
-      h("select", bind(key, ({ selectedIndex }) => choices[selectedIndex][0]),
-        choices.map(([value, name]) => h("option", { value: String(value), selected: value === object[key] }, name))), hint),
+    choice: (key, label, choices, hint, more = {}) => field(label,
+      h("select", bind(key, ({ selectedIndex }) => choices[selectedIndex][0], more),
+        choices.map(([value, name]) => h("option", { value: String(value) || true, selected: value === object[key] }, name))), hint),
   };
 }
 

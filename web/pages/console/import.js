@@ -13,6 +13,9 @@ const shownRows = 50;
 const mostBreakdowns = 8;
 const mostPostalLines = 6;
 
+/** The cell that is being mended. A redraw would lose what it holds. */
+let typingIn = null;
+
 function chooser({ home, poll, path }, again) {
   const upload = async (file) => {
     await api("PUT", `${path}/roll?name=${encodeURIComponent(file.name)}&version=${poll.versions.reading}`, file);
@@ -64,6 +67,7 @@ export async function importTab(context) {
       const found = await get(`${path}/roll`);
       await released();
       if (mine !== asked) return; // these findings are out of date, and the next would replace a button as it was pressed
+      if (outcome.contains(typingIn)) return; // which is applied when it is left
       draw(found);
       fit.refresh();
     }).catch(report));
@@ -75,6 +79,7 @@ export async function importTab(context) {
   };
   const chosen = (key) => {
     if (key === "weight" || key === "header") reading[`${key}_chosen`] = true;
+    delete reading.lacks;
     apply();
   };
   const [layout, edit] = [editing(reading.layout, "column", chosen), editing(reading, "reading", apply)];
@@ -252,11 +257,14 @@ function faultCard(id, title, advice, faults, reading, apply, offer) {
     return apply();
   };
   const mender = (heading, column) => column > 0 && [heading, ({ row }) => {
+    const oninput = ({ target }) => (typingIn = target);
     const onchange = ({ target }) => {
+      if (typingIn !== target) return;
+      typingIn = null;
       (reading.mended[row.Number] ??= {})[column] = target.value;
       apply();
     };
-    return h("input", { id: `cell-${row.Number}-${column}`, value: row.Cells[column - 1], "aria-label": `${heading} in row ${row.Number}`, onchange });
+    return h("input", { id: `cell-${row.Number}-${column}`, value: row.Cells[column - 1], "aria-label": `${heading} in row ${row.Number}`, oninput, onchange, onblur: onchange });
   }, ".mending"];
   const { email, name, weight, group, member, language, more_groups = [] } = reading.layout;
   return card(title, h("div.actions", offer, button(`leave-out-${id}`, "", `Leave out ${faults.length > 1 ? `all ${number(faults.length)}` : "this row"}`, leaveOut(faults))),

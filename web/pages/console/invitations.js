@@ -8,7 +8,7 @@ import { backupButton } from "./backup.js";
 import { button, closeDialog, confirm, dialog, editing, form, live, localInput, zone } from "./controls.js";
 import { mailFields } from "./mail.js";
 import { may } from "./rights.js";
-import { wordingDialog } from "./wording.js";
+import { untranslatedNotice, wordingDialog } from "./wording.js";
 
 export async function invitationsTab({ home, poll, path, latest }) {
   const mail = await get("mail");
@@ -62,7 +62,8 @@ function sendingState({ id, inviting, paused, voters, messages, progress, sendin
   const resume = paused && button("resume", ".primary", "Go on sending", () => api("PUT", `${path}/paused`, false));
   const pause = !paused && messages.waiting > 0 && button("pause", "", "Pause", () => api("PUT", `${path}/paused`, true));
   if (!inviting) {
-    const ask = () => confirm("Send the invitations?", `They come from ${mail.from}. You can pause, but not take back what has gone.`, "Send them", invite);
+    const ask = async () => confirm("Send the invitations?",
+      [await untranslatedNotice(path, "invitation"), h("p", `They come from ${mail.from}. You can pause, but not take back what has gone.`)], "Send them", invite);
     return [
       h("p", `${count(uninvited, "voter has", "voters have")} an address and no vote yet. At ${number(mail.per_minute)} a minute, sending takes ${takes}. If the console is stopped, it goes on at its next start.`),
       tooSlow,
@@ -91,12 +92,12 @@ function reminders(poll, mail, path, test) {
   const set = (due_ms) => api("POST", `${path}/reminders`, { due_ms });
   const uninvited = !inviting && (!poll.roll || poll.is_election) && notice("warn", "No invitation has gone from here", "Unless voters had their links in another way, this would be the first that they hear of the poll. Send the invitations first.");
   const asked = [uninvited, h("p", `${count(to_vote, "voter has", "voters have")} not voted${poll.roll ? ", or not finished" : ""}. Each who has an address gets their link.`)];
-  const now = () => confirm("Send a reminder now?", asked, uninvited ? "Send it all the same" : "Send the reminder", () => set());
+  const now = async () => confirm("Send a reminder now?", [await untranslatedNotice(path, "reminder"), asked], uninvited ? "Send it all the same" : "Send the reminder", () => set());
   const sendTest = () => api("POST", `${path}/reminder`, test.to).then(closeDialog).then(() => `A test of the reminder was sent to ${test.to}.`);
   const preview = () => dialog("Test the reminder", form("send-test-reminder", "Send it to me", sendTest, editing(test, "preview").text("to", "Your own address", "", { type: "email", required: true })));
-  const later = () => {
+  const later = async () => {
     const when = { at: localInput((Date.now() + closes_ms) / 2) };
-    dialog("Remind them later", form("set-reminder", "Set the reminder", () => set(new Date(when.at).getTime()).then(closeDialog), uninvited,
+    dialog("Remind them later", form("set-reminder", "Set the reminder", () => set(new Date(when.at).getTime()).then(closeDialog), uninvited, await untranslatedNotice(path, "reminder"),
       editing(when, "reminder").text("at", "Date and time", `In your time zone, ${zone}. If the console is not running then, the reminder goes at its next start.`, { type: "datetime-local", required: true })));
   };
   const row = ({ due_ms, queued_ms, done, missed, messages }) => h("div.actions.spread-out",

@@ -14,6 +14,7 @@ import { roomPage } from "./room.js";
 import { saved } from "./saving.js";
 import { joinPage, settingsPage } from "./settings.js";
 import { resumeAfterSignIn, signedInAs, signInPage, teamPage } from "./team.js";
+import { keepingUnsent } from "./unsent.js";
 
 const main = document.querySelector("main");
 let latest = 0;
@@ -62,7 +63,7 @@ async function show() {
   await released();
   if (mine !== latest) return;
   main.ariaBusy = null;
-  fill(main, contents);
+  keepingUnsent(() => fill(main, contents));
   const title = main.querySelector("h1");
   document.title = `${title.textContent} · Quorumglass console`;
   title.tabIndex = -1;

@@ -148,9 +148,10 @@ function agendaCard(roll, polls) {
 }
 
 /** @type {(poll: Status, i: number) => unknown} */
-function screenButton({ id, title, stage, in_meeting, is_election, shown }, i) {
-  if (!may("run") || in_meeting || is_election || stage === "draft") return null;
-  return [" ", button(`screen-${i}`, ".slight", [shown ? "Take off the screen" : "Put on the screen", title], () => api(shown ? "DELETE" : "POST", `polls/${id}/screen`))];
+function screenButton({ id, title, stage, in_meeting, is_election, marked_aside, shown }, i) {
+  if (!may("run") || is_election || marked_aside || stage === "draft") return null;
+  const takesOff = shown && !in_meeting; // a motion leaves the screen when another takes its place
+  return [" ", button(`screen-${i}`, ".slight", [takesOff ? "Take off the screen" : "Put on the screen", title], () => api(takesOff ? "DELETE" : "POST", `polls/${id}/screen`))];
 }
 
 /** @type {(polls: Status[], readResult: ResultReader) => Promise<unknown>} */

@@ -89,9 +89,9 @@ export function partsCard({ online, paper, questions, groups }) {
   const rowsOf = (q) => {
     const parts = [online.questions[q], paper.questions[q], questions[q]];
     const options = questions[q].options.map(({ option }, o) => [option, ...parts.map((part) => part.options[o].total)]);
-    return questions[q].blank === undefined ? options : [...options, ["(blank)", ...parts.map(({ blank }) => blank)]];
+    return paper.questions[q].blank === undefined ? options : [...options, ["(blank)", ...parts.map(({ blank }) => blank)]];
   };
-  const figures = ["Online", "Paper", "Combined"].map((name, i) => [name, (/** @type {any[]} */ row) => number(row[i + 1]), ".end"]);
+  const figures = ["Online", "Paper", "Combined"].map((name, i) => [name, (/** @type {any[]} */ row) => (row[i + 1] === undefined ? "–" : number(row[i + 1])), ".end"]);
   return card("Online and paper", h("span.muted.small", `${number(online.ballots)} online, ${number(paper.ballots)} on paper`),
     h("div.stack", { id: "parts" }, questions.map(({ text }, q) => table(text, [[quoted(text), (/** @type {any[]} */ row) => quoted(row[0])], ...figures], rowsOf(q), ""))),
     h("p.muted.small", "Only the online figures can be proved. The paper totals are your signed word, and the combined ones rest on that.", groups && " Groups have only their online votes."));

@@ -3,9 +3,10 @@
 import { facts, fill, h, notice, quoted } from "../common/dom.js";
 import { count, number } from "../explorer/format.js";
 import { card } from "../explorer/parts.js";
-import { api, saveOver } from "./api.js";
+import { api, Problem, saveOver } from "./api.js";
 import { button, closeDialog, confirm, editing, form } from "./controls.js";
 import { endingOf } from "./ending.js";
+import { groupFields } from "./groups.js";
 import { languagesCard } from "./languages.js";
 import { saveSoon } from "./saving.js";
 
@@ -58,9 +59,11 @@ export function rollReview(review, path) {
  * @type {(member: {id: number, group?: string}, name: string, roll: Roll, path: string, next: () => Promise<string>) => unknown[]}
  */
 export function membership(member, name, roll, path, next) {
-  const terms = { voter: member.id, weight: "", group: member.group };
+  const had = member.group || (roll.groups && "(no group)");
+  const terms = { voter: member.id, weight: "", group: had };
   const edit = editing(terms, "terms");
   const change = async () => {
+    if (!terms.weight.trim() && terms.group === had) throw new Problem("That changes nothing, so their link stays. Give another weight or group.");
     await api("PUT", `${path}/member`, terms);
     closeDialog();
     return `That is changed, and the old link ${(await endingOf(roll)).outcome}. ${await next()}`;
@@ -69,13 +72,12 @@ export function membership(member, name, roll, path, next) {
     await api("DELETE", `${path}/member`, { voter: member.id });
     return `${name} is no longer a member.`;
   });
-  const groups = roll.groups?.map(({ group }) => [group, group]);
   return [
     h("hr"),
-    h("details", h("summary", { id: "terms" }, groups ? "Change their weight or group" : "Change their weight"),
+    h("details", h("summary", { id: "terms" }, roll.groups ? "Change their weight or group" : "Change their weight"),
       form("change-terms", "Change it, with a new link", change,
         edit.text("weight", "New weight", "If empty, it stays the same.", { inputmode: "decimal" }),
-        groups && (roll.breakdowns ? edit.text("group", roll.breakdowns.join(" | "), "", {}) : edit.choice("group", "Group", groups, "")),
+        roll.groups && groupFields(roll, terms, "terms-group"),
         !roll.plan.votes_may_show && edit.tick("votes_may_show", "Their vote may show.", "Needed if the weights are unequal."))),
     h("div.actions", button("remove-member", "", "Remove from the roll…", remove)),
   ];

@@ -10,7 +10,7 @@ import { may, me } from "./rights.js";
 
 const roles = [
   ["scrutineer", "Scrutineer", "Reads the roll, the turnout, results and the log. Changes nothing, and sees no link."],
-  ["help desk", "Help desk", "Sends a member's link again, to the address on the roll, and checks members in. Sees no link."],
+  ["help desk", "Help desk", "Sends a member's link again, to the address on the roll, and checks members in. Sees the roll, who has voted, and drafts. Sees no link."],
   ["deputy", "Deputy", "Writes, launches and runs polls. Can see, save and replace links, which the log records."],
   ["owner", "Owner", "Does everything. Only an owner gives roles, chooses the mail server, and saves backups."],
 ];

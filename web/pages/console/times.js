@@ -120,11 +120,13 @@ export function moveButtons(path, latest, noun) {
 }
 
 /** @type {(poll: Status, path: string, noun: string) => void} */
-function extensionDialog({ closes_ms, latest_close_ms }, path, noun) {
+function extensionDialog({ closes_ms, latest_close_ms, is_election }, path, noun) {
   if (latest_close_ms <= closes_ms) throw new Problem(`This ${noun} cannot stay open any longer. That limit was fixed at its launch.`);
   const when = { at: localInput(Math.min(closes_ms + dayMs, latest_close_ms)) };
   const extend = async () => {
     const closes = readLocal(when.at).getTime();
+    // An extension of an election that was cut short is finished with the same time.
+    if (closes < closes_ms || (closes === closes_ms && !is_election) || closes > latest_close_ms) throw new Problem(`Choose a time after ${date(closes_ms)}, and no later than ${date(latest_close_ms)}.`);
     await api("POST", `${path}/extend`, closes);
     closeDialog();
     return `It now closes ${date(closes)}. Reminders that are still to come have moved with it.`;

@@ -6,6 +6,7 @@ import { card, pager, searchBox, table } from "../explorer/parts.js";
 import { api, get, openTab, Problem, save } from "./api.js";
 import { button, closeDialog, copy, dialog, editing, form, live } from "./controls.js";
 import { endingOf } from "./ending.js";
+import { groupFields } from "./groups.js";
 import { whyWaiting } from "./invitations.js";
 import { may } from "./rights.js";
 import { membership } from "./standing.js";
@@ -38,6 +39,9 @@ function voteOf({ voted, unfinished, holds, on_paper, revoked, unread }) {
   return voted || on_paper ? h("span.pill.good", voted ? "Voted" : "On paper") : h("span.pill.plain", revoked || unread ? "Not known" : "Not voted");
 }
 
+/** A link that serves only one poll can be replaced only until it has voted. */
+const isSpent = ({ voted }, { roll }) => voted && !roll;
+
 export function votersTab({ poll, path, latest, detail }) {
   const view = { selection: detail ?? "all", search: "", page: 0 };
   const open = poll.stage === "open" && !poll.part_of;
@@ -49,7 +53,7 @@ export function votersTab({ poll, path, latest, detail }) {
     const { total, page, first, voters } = await get(`${path}/voters`, view);
     const last = first + voters.length;
     const mend = (voter) => (!voter.voted || voter.unfinished || poll.plan.changes > 0 || poll.is_election) && !voter.revoked && !voter.left && (may("run")
-      ? button(`voter-${voter.id}`, ".slight", [poll.is_roll || poll.is_election ? "Link or membership…" : "Resend or replace…", labelOf(voter)], () => voterDialog(voter, poll, path, latest))
+      ? button(`voter-${voter.id}`, ".slight", [poll.is_roll || poll.is_election ? "Link or membership…" : isSpent(voter, poll) ? "Resend…" : "Resend or replace…", labelOf(voter)], () => voterDialog(voter, poll, path, latest))
       : may("help") && voter.email && !voter.proxy && button(`resend-${voter.id}`, ".slight", ["Send the link again", labelOf(voter)], () => sendAgain(voter, path, latest)));
     return [
       h("div.filters", { role: "group", "aria-label": "Which voters" }, Object.entries(selections).filter(([selection]) => (poll.is_roll ? !selection.endsWith("voted") : selection !== "new-link")).map(([selection, name]) =>
@@ -101,11 +105,7 @@ function untoldDialog(untold, path) {
 
 function addDialog(poll, path) {
   if (poll.untold) return untoldDialog(poll.untold, path);
-  const breakdowns = poll.breakdowns ?? (poll.groups ? [undefined] : []);
-  const groupsOf = (name) => (poll.groups ?? []).filter(({ breakdown }) => breakdown === name).map(({ group }) => group);
-  const cell = breakdowns.map((name) => groupsOf(name)[0]);
-  const voter = { weight: 1, group: cell.join(" | ") };
-  const editCell = editing(cell, "new-group", () => (voter.group = cell.join(" | ")));
+  const voter = { weight: 1 };
   const edit = editing(voter, "new");
   const add = async () => {
     await api("POST", `${path}/voters`, voter);
@@ -126,10 +126,7 @@ function addDialog(poll, path) {
     edit.text("email", "Email address", !unlisted && "Leave it empty to send a letter."),
     !unlisted && h("details", h("summary", { id: "new-profile" }, "Language and postal address"), h("div.stack",
       edit.text("language", "Language", "A code, such as en or fr."), edit.prose("postal", "Postal address"))),
-    // A breakdown of one group has no turnout, and so no list to choose from.
-    breakdowns.map((name, i) => (groupsOf(name).length > 0
-      ? editCell.choice(i, name ?? "Group", groupsOf(name).map((group) => [group, group]))
-      : editCell.text(i, name, "As everybody on the roll has it.", { required: true }))),
+    groupFields(poll, voter, "new-group"),
     poll.weight_decimals
       ? edit.text("weight", "Weight", "With a point before any decimals.", { inputmode: "decimal", required: true, pattern: `(0|[1-9]\\d*)(\\.\\d{1,${poll.weight_decimals}})?` })
       : poll.weighted && edit.number("weight", "Weight"),
@@ -167,7 +164,7 @@ async function voterDialog(voter, poll, path, latest) {
       button("letter", "", "Print a letter", () => openTab(`${id}/voters/letters`, { selection: "all", voter: voter.id }))),
     h("hr"),
     h("h3", "Is the address wrong, or could someone else have it?"),
-    form("replace", "Replace the link", replace,
+    isSpent(voter, poll) ? h("p.small", "This link has voted, so it cannot be replaced.") : form("replace", "Replace the link", replace,
       ending.warning,
       h("p.small", "The public record shows that a link was replaced, but not whose."),
       editing(asked, "replace").text("email", "Send the new link to"),

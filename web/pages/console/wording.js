@@ -35,3 +35,11 @@ export async function wordingDialog(poll, path) {
     languages.map(own),
     fields(wording, "")));
 }
+
+/** For the question that comes before a sending. @type {(path: string, kind: "invitation" | "reminder") => Promise<unknown>} */
+export async function untranslatedNotice(path, kind) {
+  /** @type {string[] | undefined} */
+  const tags = (await get(`${path}/messages`)).untranslated[kind];
+  return tags && notice("warn", `Some voters will not get the ${kind} in their language`,
+    `You edited the main one, so it also goes to voters in ${tags.map(nameOfLanguage).join(", ")}. To give them their own, go back and choose “Edit the messages”.`);
+}

@@ -1,9 +1,9 @@
 // The editor of a draft's questions and settings.
 
-import { fill, h } from "../common/dom.js";
+import { fill, h, quoted } from "../common/dom.js";
 import { card } from "../explorer/parts.js";
 import { saveOver } from "./api.js";
-import { button, editing, instantOf, localInput, zone } from "./controls.js";
+import { button, closeDialog, confirm, editing, instantOf, localInput, say, zone } from "./controls.js";
 import { fitNotice } from "./fit.js";
 import { languagesCard } from "./languages.js";
 import { optionFields } from "./options.js";
@@ -99,6 +99,7 @@ function questionCard(questions, i, changed, redraw, prefix, textHint) {
     if (key !== "kind") return changed();
     questions[i] = withNewKind(question, kindDrawn);
     redraw(`${id}-kind`);
+    if (question.only_if?.length && !skippable.includes(question.kind)) say("warn", `Question ${i + 1} is now put to everybody, since this kind cannot be skipped. Change it back to keep its condition.`);
   });
   const name = `question ${i + 1}`;
   const moveUp = () => {
@@ -109,8 +110,19 @@ function questionCard(questions, i, changed, redraw, prefix, textHint) {
     keepingSkips(questions, () => questions.splice(i, 1));
     redraw(`${prefix}add-question`);
   };
+  const askToRemove = () => {
+    const isNeeded = questions.some(({ only_if }) => only_if?.some((skip) => skip.question === i + 1));
+    if (Object.entries(question).every(([key, value]) => key === "kind" || !value || value.length === 0)) return remove();
+    return confirm(`Remove ${name}?`, [
+      h("p", question.text && ["“", quoted(question.text), "” "], "All that you wrote in it goes, and cannot be brought back."),
+      isNeeded && h("p", "Later questions depend on its answer, and lose that condition."),
+    ], "Remove it", () => {
+      closeDialog(); // so that the page can take the focus
+      remove();
+    });
+  };
   return card(`Question ${i + 1}`,
-    h("div.actions", i > 0 && button(`${id}-up`, ".slight", ["Move up", name], moveUp), (!prefix || questions.length > 1) && button(`${id}-remove`, ".slight", ["Remove", name], remove)),
+    h("div.actions", i > 0 && button(`${id}-up`, ".slight", ["Move up", name], moveUp), (!prefix || questions.length > 1) && button(`${id}-remove`, ".slight", ["Remove…", name], askToRemove)),
     edit.text("text", "Question", questions.length === 1 && textHint),
     h("div.fields",
       edit.choice("kind", "How it is answered", Object.entries(kinds).map(([kind, [label]]) => [kind, label])),

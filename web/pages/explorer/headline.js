@@ -58,7 +58,9 @@ export function fateOf(question, row) {
 
 /** @type {(question: Question, isQuorate: boolean) => Headline} */
 function motionVerdict({ options, carried, majority, base }, isQuorate) {
-  const figures = linesOf(options, ({ total }) => figure(total)).join(" · ");
+  const sides = [["For", "for"], ["Against", "against"], ["Abstain", "an abstention"]];
+  const named = options.map((row, i) => (row.option.toLowerCase() === sides[i][0].toLowerCase() ? row : { ...row, option: `${row.option} (${sides[i][1]})` }));
+  const figures = linesOf(named, ({ total }) => figure(total)).join(" · ");
   const whom = base?.of === "roll" ? "on the roll" : "present";
   const whose = base?.given === undefined ? `${whom},` : `that voted, which is more than the ${figure(base.given)} ${whom}`;
   const ofBase = base && `${majority ?? "over half"} of the ${figure(base.weight)} ${whose} by the organiser's count`;

@@ -39,7 +39,7 @@ const unchecked = { releaseHash: (_, { proof }) => decode("Event", fromBase64(pr
 export const lockedNotice = () => notice("warn", "The result is locked", "The votes have been counted. Only the organiser can read the result, until they release it.");
 
 export function quorumNotice({ quorum, quorum_met, weight, online_only }) {
-  if (online_only) return notice("warn", "These are only the online votes", "The organiser adds those on paper, and declares the result.");
+  if (online_only) return notice("warn", "These are only the online votes", "They do not show who won. The organiser adds those on paper, and declares the result, which this page does not get.");
   if (quorum === undefined) return null;
   const figures = `It needed ${number(quorum)}, and had ${number(weight)}. The quorum was fixed at the launch.`;
   return quorum_met ? h("p.muted.small", `The quorum was met. ${figures}`) : notice("warn", "The quorum was not met, so nothing is decided", figures);
@@ -69,7 +69,7 @@ export function resultCard(job, view, draw) {
     h("button.primary", { id: "verify", onclick }, "Check in this browser"),
   );
   const shown = result.groups?.[view.group] ?? result;
-  return card("Result", actions,
+  return card(result.online_only ? "Online votes" : "Result", actions,
     h("div", { id: "verdict", role: "status" }, view.verdict?.()),
     quorumNotice(result),
     fullNotice(result),

@@ -15,7 +15,7 @@ import { fetchResult, lockedNotice } from "./result.js";
 import { movesNotice, openingNotice } from "./schedule.js";
 import { shutOutNotice } from "./seal.js";
 import { timeOf, translatedOutcome } from "./translated.js";
-import { explainFailure, titleOf } from "./words.js";
+import { endedEarly, explainFailure, titleOf } from "./words.js";
 
 export function sharePage(main, id) {
   document.body.classList.add("shared");
@@ -53,7 +53,7 @@ function shareView(job, view, draw, reader) {
   if (!reader.isEnglish) return [heading(timeOf(job)), translatedOutcome(job, result, view, verify), h("p.muted.small", record(say("share.record")))];
   const revoked = !job.requested.spec.roll && job.roll?.revoked; // a standing roll counts those of all its polls
   return [
-    heading(job.final && !job.sealed ? `Ended ${date(job.final.timeMs)}` : `${job.sealed ? "Closed" : "Closes"} ${date(closesMs)}`),
+    heading(endedEarly(job) ? `Ended ${date(job.final.timeMs)}` : `${job.sealed ? "Closed" : "Closes"} ${date(closesMs)}`),
     outcome(job, result, view, draw, verify),
     !job.sealed && !job.final && openingNotice(job.requested.spec, closesMs),
     !job.result && movesNotice(movesOf(job)),

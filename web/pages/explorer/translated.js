@@ -9,7 +9,7 @@ import { warningOf } from "../vote/warning.js";
 import { matrix } from "./charts.js";
 import { technically } from "./live.js";
 import { card } from "./parts.js";
-import { groupLabel } from "./words.js";
+import { endedEarly, groupLabel } from "./words.js";
 
 /** @import { QuestionResult, Result } from "../../module/quorumglass.js" */
 /** @typedef {Record<string, any> & {requested: any, moves: any}} Job */
@@ -17,13 +17,14 @@ import { groupLabel } from "./words.js";
 
 /** @param {Job} job */
 export function timeOf(job) {
-  return job.final && !job.sealed ? sayDate(Number(job.final.timeMs)) : `${say(job.sealed ? "share.closed" : "poll.closes")}: ${sayDate(closesMsOf(job))}`;
+  return endedEarly(job) ? sayDate(Number(job.final.timeMs)) : `${say(job.sealed ? "share.closed" : "poll.closes")}: ${sayDate(closesMsOf(job))}`;
 }
 
 /** @param {Job} job */
 function whyFailed({ final, requested, sealed }) {
   const name = nameOf(final.failure);
   if (name === "Cancelled" && requested.spec.maySetAside && sealed) return say("failed.setAside");
+  if (name === "TooFewBallots" && requested.spec.paper) return say("failed.tooFewOnline");
   return say(canSay(`failed.${name}`) ? `failed.${name}` : "failed.network");
 }
 
@@ -64,7 +65,7 @@ export function translatedOutcome(job, result, { finding, why }, verify) {
   if (!job.final) return [notice("busy", say("share.noResult"), say("result.turnout", { ballots, voters: Math.max(rollSizeOf(job), ballots) })), opensMs > Date.now() && notice("plain", say("poll.opens", { date: sayDate(opensMs) })), movesCard(job)];
   if (!result) return notice("busy", say(job.isLocked ? "locked" : "counting"));
   return [
-    card(say("result"), h("span.muted", say("result.turnout", result), result.weight !== result.ballots && [" ", say("result.weighted", result)]),
+    card(say(result.online_only ? "result.online" : "result"), h("span.muted", say("result.turnout", result), result.weight !== result.ballots && [" ", say("result.weighted", result)]),
       result.quorum_met === false && notice("warn", say("result.noQuorum")),
       result.online_only && notice("warn", say("result.onlineOnly")),
       (result.shut_out || result.full) && notice("warn", warningOf(result.shut_out, result.full)),

@@ -1,11 +1,16 @@
 // What the explorer says of polls.
 
+import { closesMsOf } from "../../module/records.js";
+
 export function titleOf(id, title) {
   return title || `Poll ${id}`;
 }
 
 /** Tells a group from its namesake in another breakdown. */
 export const groupLabel = (breakdown, group) => (breakdown ? `${breakdown}: ${group}` : group);
+
+/** Whether it was cancelled, set aside or failed before its close. */
+export const endedEarly = (job) => Boolean(job.final) && (!job.sealed || Number(job.final.timeMs) < closesMsOf(job));
 
 export const isCancelled = (job) => job.final?.failure === "FAILURE_CANCELLED";
 
@@ -23,5 +28,6 @@ const failures = {
 
 export function explainFailure(name, { requested, sealed }) {
   if (name === "Cancelled" && requested.spec.maySetAside && sealed) return "Its chair set it aside, with too few votes for a result. None was decrypted, and nothing is decided.";
+  if (name === "TooFewBallots" && requested.spec.paper) return "Too few people voted online to keep each vote secret, so nothing was decrypted. Paper ballots cannot decide it alone.";
   return failures[name] ?? `The reason given is ${name}.`;
 }

@@ -43,7 +43,7 @@ const rootOf = (tag) => tag.split("-")[0];
 
 async function changeLanguage(code) {
   [chosen, isWaitingForWords] = [code, true];
-  await speak(Object.hasOwn(languages, code) ? code : preferredLanguage());
+  await speak(code && Object.hasOwn(languages, rootOf(code)) ? rootOf(code) : preferredLanguage());
   isWaitingForWords = false;
   drawFrame();
   draw();

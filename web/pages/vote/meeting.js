@@ -58,7 +58,7 @@ export function agenda(entries, isOneComing, leave) {
 export function resultCard(counted, id = "result") {
   const result = shownResult(counted);
   return h("section.card.stack.tight", { id },
-    h("h2", say("result"), result.title && [" · ", quoted(result.title)]),
+    h("h2", say(result.online_only ? "result.online" : "result"), result.title && [" · ", quoted(result.title)]),
     result.quorum_met === false && notice("warn", say("result.noQuorum")),
     result.online_only && notice("warn", say("result.onlineOnly")),
     (result.shut_out || result.full) && notice("warn", warningOf(result.shut_out, result.full)),

@@ -25,7 +25,7 @@ export const eyebrow = (text) => h("p.eyebrow", text);
 export const titleOf = (poll) => quoted(shown(poll).title || say("poll.numbered", { poll: String(poll.id ?? "") }));
 export const pollLink = (id, key) => h("a.button", { href: resultsAddress(id) }, say(key));
 export const dock = (status, ...contents) => h("div.dock", h("p", status), contents);
-export const whyFailed = ({ failure, maySetAside, shutOutSigns }) => say(failure === "Cancelled" && maySetAside ? "failed.setAside" : canSay(`failed.${failure}`) ? `failed.${failure}` : "failed.network") + (shutOutSigns ? ` ${warningOf(shutOutSigns)}.` : "");
+export const whyFailed = ({ failure, maySetAside, takesPaper, shutOutSigns }) => say(failure === "Cancelled" && maySetAside ? "failed.setAside" : failure === "TooFewBallots" && takesPaper ? "failed.tooFewOnline" : canSay(`failed.${failure}`) ? `failed.${failure}` : "failed.network") + (shutOutSigns ? ` ${warningOf(shutOutSigns)}.` : "");
 export const notCast = (poll, isChange) => say(poll.isPreview ? "preview" : isChange ? "change.notCast" : "notCast");
 
 export function folded(summary, ...contents) {

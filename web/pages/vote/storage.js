@@ -61,7 +61,9 @@ export function readAddress() {
   if (proxies.length > 0) store("sessionStorage", proxiesKey, proxies);
   attempt(() => sessionStorage.removeItem(offeredKey));
   history.replaceState(null, "", votePath);
-  return { voter: null, pass, proxies, opened: { name: new URLSearchParams(fragment).get("name") } };
+  const extras = new URLSearchParams(fragment);
+  attempt(() => sessionStorage.setItem(languageKey, extras.get("lang") ?? ""));
+  return { voter: null, pass, proxies, opened: { name: extras.get("name") } };
 }
 
 /** Returns the voter that the address names, unless it has a pass, or is left from an earlier link. */
@@ -124,8 +126,9 @@ export function keepParent(fingerprint, sealed) {
   store("localStorage", parentsKey, [{ fingerprint, sealed }, ...others].slice(0, mostParents));
 }
 
+/** The one that was picked on this device, or else that of the tab's link. */
 export function chosenLanguage() {
-  return attempt(() => localStorage.getItem(languageKey));
+  return attempt(() => localStorage.getItem(languageKey) || sessionStorage.getItem(languageKey) || null);
 }
 
 export function rememberLanguage(code) {

@@ -76,16 +76,14 @@ func (d *Draft) Texts() (texts []string) {
 	return texts
 }
 
-// Warnings name the contests that will fail or decide nothing even if all their present voters vote, and the groups that are left out.
+// Warnings name the contests that will fail even if all their present voters vote, and the groups that are left out. They have each [organising.Warnings] too.
 func (d *Draft) Warnings() (warnings []string) {
 	for _, r := range d.Requests {
 		if r.Voters.Voters < r.Spec.MinBallots {
 			warnings = append(warnings, fmt.Sprintf("%q is too small for its minimum: it needs %d ballots, and its voters number %d, so it will fail unless more join",
 				r.Spec.Title, r.Spec.MinBallots, r.Voters.Voters))
 		}
-		if warning := organising.QuorumWarning(r.Spec, r.Voters); warning != "" {
-			warnings = append(warnings, warning)
-		}
+		warnings = append(warnings, organising.Warnings(r.Spec, r.Voters)...)
 	}
 	return append(warnings, d.LeftOut...)
 }

@@ -18,6 +18,8 @@ type Paper struct {
 	Weight             uint64
 	// Questions are the paper's, and Online those of the other ballots.
 	Questions, Online []QuestionResult
+	// Blanks has the weight of the papers that left each question blank. Online ballots do not show that for every question.
+	Blanks []uint64
 }
 
 // WithPaper returns a result whose Questions and Decisions are of both kinds of ballot. Its Counts and Groups are still
@@ -30,6 +32,9 @@ func (r *Result) WithPaper(ctx context.Context, paper *api.Paper) (*Result, erro
 	whole := *r
 	whole.Paper = &Paper{Ballots: part.Ballots, Weight: part.Weight, Online: r.Questions}
 	whole.Paper.StruckOff, _ = records.StruckOffIn(r.Job, paper)
+	for _, totals := range part.Questions {
+		whole.Paper.Blanks = append(whole.Paper.Blanks, totals.GetBlank())
+	}
 	whole.Trusted = append(slices.Clip(r.Trusted), TrustedPaper)
 	if whole.Paper.Questions, err = records.ReadPaper(r.Job.Spec(), part); err != nil {
 		return nil, err

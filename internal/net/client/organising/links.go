@@ -26,6 +26,14 @@ func NamedLink(link, name string) string {
 	return link + "&name=" + escapedName(name)
 }
 
+// LinkIn has the voting page open in a language, unless its voter has chosen another there.
+func LinkIn(link, language string) string {
+	if language == "" || !strings.Contains(link, VotePath) {
+		return link
+	}
+	return link + "&lang=" + url.QueryEscape(language)
+}
+
 func escapedName(name string) string {
 	const longest = 60 // as much as the page shows
 	return strings.ReplaceAll(url.QueryEscape(fmt.Sprintf("%.*s", longest, name)), "+", "%20")
