@@ -52,6 +52,11 @@ func (o *office) amendPlan(script string) {
 func TestADraftLosesNothingThatWasTypedOrChosen(t *testing.T) {
 	o := newSmallOffice(t, devnet.Config{})
 	o.removeAndChangeQuestions()
+	o.fill("poll-quorum", "most") // while it has a question with a condition
+	o.click("#tab-launch")
+	o.await("main", "It is not ready to launch")
+	o.lacks("main", "The console has stopped")
+	o.click("#tab-write")
 	o.reviewInPlainWords()
 	o.chooseACorrectedFile()
 	o.mendTwoCellsInTurn()

@@ -169,7 +169,7 @@ what has not been sent. "` + kind + ` voters" shows what became of each message.
 	cmd.Flags().StringVar(&testTo, "test", "", "send only one message, with no real link, to this `address`")
 	return o.command(cmd, func(ctx context.Context, s *command.Session, desk *lentDesk) error {
 		id := desk.id
-		if err := o.reword(desk.Desk, id, func(w *organiser.Wording) *organiser.Text { return &w.Invitation }); err != nil {
+		if err := o.reword(s, desk.Desk, id, store.KindInvitation); err != nil {
 			return err
 		}
 		if testTo != "" {
@@ -254,19 +254,15 @@ func (o *outreach) remindWhenDue(ctx context.Context, s *command.Session, poll s
 	return err
 }
 
-func (o *outreach) rewordReminder(desk *lentDesk) error {
-	return o.reword(desk.Desk, desk.id, func(w *organiser.Wording) *organiser.Text { return &w.Reminder })
-}
-
-func (o *outreach) setReminder(desk *lentDesk, due time.Time) error {
-	if err := o.rewordReminder(desk); err != nil {
+func (o *outreach) setReminder(s *command.Session, desk *lentDesk, due time.Time) error {
+	if err := o.reword(s, desk.Desk, desk.id, store.KindReminder); err != nil {
 		return err
 	}
 	return desk.Outbox.Remind(desk.id, due)
 }
 
 func (o *outreach) remind(ctx context.Context, s *command.Session, desk *lentDesk, due time.Time) error {
-	if err := o.setReminder(desk, due); err != nil {
+	if err := o.setReminder(s, desk, due); err != nil {
 		return err
 	}
 	return sendOn(ctx, s, desk, true)
@@ -282,12 +278,12 @@ func (o *outreach) remindOrSet(ctx context.Context, s *command.Session, desk *le
 	case !unfinished && past != nil:
 		return false, command.UsageError{Err: past}
 	case !unfinished && time.Until(due) > 0:
-		return true, o.setReminder(desk, due)
+		return true, o.setReminder(s, desk, due)
 	case !unfinished:
 		return false, o.remind(ctx, s, desk, due)
 	}
 	s.Warn("an earlier reminder was cut short, so this only finishes it, and at once; for a new reminder, run this again afterwards, or with --anew")
-	if err := o.rewordReminder(desk); err != nil {
+	if err := o.reword(s, desk.Desk, desk.id, store.KindReminder); err != nil {
 		return false, err
 	}
 	return false, sendOn(ctx, s, desk, false)

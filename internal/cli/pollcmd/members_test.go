@@ -3,6 +3,7 @@ package pollcmd
 import (
 	"bytes"
 	"encoding/csv"
+	"fmt"
 	"image"
 	"image/png"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/cli/clitest"
 	"github.com/quorumglass/quorumglass/internal/cli/command"
+	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
 )
 
 const unionsExport = "\ufeffNo,Prénom,Nom,Courriel,Région,Langue,Adresse,Mobile\n" +
@@ -67,6 +69,13 @@ func TestAUnionsOwnExportFromImportToProxies(t *testing.T) {
 	if row := first["003"]; len(first) != 5 || row["postal_1"] != "9 rue Basse" || row["language"] != "fr" || row["Mobile"] != "'+16135550003" {
 		t.Fatalf("the links are %v", first)
 	}
+	box, err := mailbox.Start(func(mailbox.Message) error { return nil })
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer box.Close()
+	test := fmt.Sprintf("roll invite 1 --subject Vote --smtp-host 127.0.0.1 --smtp-port %d --sender polls@example.org --test me@example.org", box.Port)
+	s.Says(test, "also goes to the voters whose language is fr")
 	s.Run("poll draft copy.yaml --copy 2")
 	s.Run("poll voters 3 --letters seat.html")
 	s.Run("roll voters 1 --only no-address --letters letters.html")

@@ -14,10 +14,17 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
 
 // reword changes one of a poll's texts, as far as the flags say. The desk keeps the change.
-func (o *outreach) reword(desk *organiser.Desk, id string, which func(*organiser.Wording) *organiser.Text) error {
+func (o *outreach) reword(s *command.Session, desk *organiser.Desk, id, kind string) error {
+	which := func(w *organiser.Wording) *organiser.Text {
+		if kind == store.KindReminder {
+			return &w.Reminder
+		}
+		return &w.Invitation
+	}
 	status, err := desk.Status(id)
 	if err != nil {
 		return err
@@ -54,5 +61,12 @@ func (o *outreach) reword(desk *organiser.Desk, id string, which func(*organiser
 		maps.Copy(in, status.Wording.In)
 		in[o.language], status.Wording.In = own, in
 	}
-	return desk.Outbox.SetWording(id, status.Wording)
+	if err := desk.Outbox.SetWording(id, status.Wording); err != nil {
+		return err
+	}
+	sent, err := desk.Messages(id)
+	if languages := sent.Untranslated[kind]; len(languages) > 0 {
+		s.Warn("your own %s also goes to the voters whose language is %s; give them theirs with --language", kind, strings.Join(languages, " or "))
+	}
+	return err
 }
