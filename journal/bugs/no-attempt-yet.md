@@ -11,5 +11,4 @@
 
 ## The commands
 
-- A write that is repeated after it expires can get `Expired`, though it was made.
 - `vote --change` cannot change an election's whole ballot. `vote` called a true refusal unproved beside a dead gateway.

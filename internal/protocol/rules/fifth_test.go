@@ -1,6 +1,7 @@
 package rules_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -289,5 +290,20 @@ func TestOneSoundGatewayKeepsALiarFromSealingEarly(t *testing.T) {
 		if waited := time.Duration(sealed.TimeMs-spec.ClosesMs) * time.Millisecond; waited != owed || !sealed.Warns() || !namesB {
 			t.Errorf("with gateways %v the seal waited %v, not %v, and has %v", gateways, waited, owed, sealed.Troubles)
 		}
+	}
+}
+
+func TestAResultThatIsRepeatedAfterItExpiresIsAnsweredFromTheRecord(t *testing.T) {
+	w := worldOfEdition(t, rules.FifthEdition)
+	id := w.keyed(w.specV3())
+	w.expectVerdicts(w.bundle("a", rowOf(id, 0, 0), rowOf(id, 1, 0)), "", "")
+	w.passTo(id, time.Second, "a", "b")
+	job := w.decrypt(id)
+	again := w.write(keyOf("alice"), &api.Write{Action: &api.Write_Publish{Publish: &api.Publish{Job: id, Counts: job.Final.Counts}}})
+	w.now = w.now.Add(time.Hour)
+	archived, ok := errors.AsType[*rules.ArchivedError](w.apply(again, 0).Err)
+	w.require(ok, "the ledger is not sent to the record")
+	if outcome, err := archived.Answer(job, again.GetWrite(), false); outcome.GetFinal() == nil {
+		t.Errorf("got %v, %v", outcome, err)
 	}
 }

@@ -33,7 +33,7 @@ func refuseForGood(reason api.Reason, format string, args ...any) (plan, error) 
 type UnlessLoggedError struct {
 	Name    [32]byte
 	Refusal error
-	// Overtaken says that what the write asks has been done. Then the refusal does not last: if it
+	// Overtaken says that what the write asks has been done, or may have been. Then the refusal does not last: if it
 	// made no leaf, it may in its time have been refused, or told that its work was done.
 	Overtaken bool
 }
@@ -42,7 +42,7 @@ func (e *UnlessLoggedError) Error() string { return e.Refusal.Error() }
 func (e *UnlessLoggedError) Unwrap() error { return e.Refusal }
 
 // Made returns the name and the outcome of the transfer, request, cancellation, revocation, enlargement,
-// amendment, roll, change to a roll, move or electorate that logged a leaf. For any other leaf the outcome is nil.
+// amendment, roll, change to a roll, move, electorate, registration, rotation or leave that logged a leaf. For any other leaf the outcome is nil.
 func Made(network [32]byte, event *api.Event, leaf uint64) (name [32]byte, outcome *api.Outcome, err error) {
 	switch kind := event.Kind.(type) {
 	case *api.Event_Transferred:
@@ -61,11 +61,21 @@ func Made(network [32]byte, event *api.Event, leaf uint64) (name [32]byte, outco
 			name, err = writeBehind(network, event)
 			return name, &api.Outcome{Job: event.Job}, err
 		}
+	case *api.Event_Operator, *api.Event_Freed:
+		if len(event.Signed) == 1 && isOperatorsOwn(event.Signed[0]) {
+			name, err = writeBehind(network, event)
+			return name, new(api.Outcome), err
+		}
 	case *api.Event_RollMade, *api.Event_RollChanged, *api.Event_Moved, *api.Event_ElectorateSet:
 		name, err = writeBehind(network, event)
 		return name, &api.Outcome{Job: max(event.Job, event.GetRollMade().GetRoll().GetId(), event.GetRollChanged().GetRoll()), Leaf: leaf}, err
 	}
 	return name, nil, nil
+}
+
+func isOperatorsOwn(signed *api.Signed) bool {
+	w, _ := records.ActionOf(signed) // some kinds have none
+	return w.GetRegister() != nil || w.GetRotate() != nil || w.GetLeave() != nil
 }
 
 // writeBehind returns the id of the one write that logged a leaf.
@@ -86,6 +96,14 @@ func (s *State) planExpired(w *rulespb.Write, now int64) (plan, error) {
 	switch action := w.Write.GetAction().(type) {
 	case *api.Write_Transfer, *api.Write_Request, *api.Write_MakeRoll, *api.Write_ChangeRoll, *api.Write_Move, *api.Write_SetElectorate:
 		return plan{}, &UnlessLoggedError{Name: hash(w.Id), Refusal: expired}
+	case *api.Write_Register, *api.Write_Rotate, *api.Write_Leave:
+		// One that found its work done has no leaf, and earlier builds indexed none.
+		return plan{}, &UnlessLoggedError{Name: hash(w.Id), Refusal: expired, Overtaken: true}
+	case *api.Write_Publish:
+		_, err := s.find(action.Publish.GetJob())
+		if _, hasEnded := errors.AsType[*ArchivedError](err); hasEnded { // so its record answers, as for any late result
+			return plan{}, err
+		}
 	case *api.Write_Amend:
 		if action.Amend.GetNumber() > s.amended.GetNumber() {
 			return plan{}, expired // anybody may yet carry it, and this write is then answered as done

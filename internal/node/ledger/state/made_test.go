@@ -98,3 +98,23 @@ func TestTheIndexOfVersion21IsBuiltAgain(t *testing.T) {
 		t.Errorf("a write that was made gets %v", err)
 	}
 }
+
+func TestAnOperatorsExpiredWriteThatWasMadeIsAccepted(t *testing.T) {
+	s := newScript(t)
+	leave := func() *rulespb.Command {
+		return s.write("op1", &api.Write{Action: &api.Write_Leave{Leave: new(api.Leave)}})
+	}
+	made, unsent := []*rulespb.Command{s.attested(s.register("op1"), nil, 1, 2, 3), leave()}, s.register("op2")
+	for _, write := range made {
+		s.accept(write)
+	}
+	s.letWritesExpire()
+	for _, write := range made {
+		if outcome, err := s.ask(write); outcome == nil || err != nil {
+			t.Errorf("%T gets %v, %v", write.GetWrite().Write.Action, outcome, err)
+		}
+	}
+	if _, err := s.ask(unsent); api.ReasonOf(err) != api.Reason_REASON_EXPIRED || rules.Lasts(err) {
+		t.Errorf("a write that was never sent gets %v, which lasts: %v", err, rules.Lasts(err))
+	}
+}
