@@ -23,3 +23,4 @@ A poll's record proves its edition, as before. So a client can demand of a poll 
 | The outside check's `rolling` | It now wants the log to end in edition 6. A poll must still take votes on both sides of edition 5's start |
 | `TestChangesOfTheRollKeepEachContestRight`, `TestAnElectionOfSeveralContests`, and the seeded elections' model | They counted those who were moved out, and now want the true turnout |
 | The expected failure of a link in another group | It wanted the link refused, which no program can do. Its successor wants the second ballot refused |
+| `TestTwoRollsOfOneDraftShareNoHistory` | A draft now makes one roll, so its network is held in edition 5 |

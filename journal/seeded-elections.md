@@ -17,7 +17,7 @@
 **What it found since.**
 
 - [A restored folder paid for an election again](bugs/restored-folder-paid-for-an-election-again.md). Mended.
-- A restored draft of a roll with no poll is made again. That was known, and the test leaves it out.
+- A restored draft of a roll with no poll was made again. That was known, and [is mended](bugs/only-a-file-knew-a-payment.md).
 - A register that caught up with a change from an older backup cannot add paper, if a contest had closed before that change. It refuses, and asks for the other copy. The test allows that.
 
 **The model's own mistake.** It took a newcomer in place of a leaver who had voted for weight that votes twice, on a roll where everybody weighs 1. Such a contest counts members.

@@ -42,10 +42,14 @@ func inClub(t *testing.T, test func(*office, *bubble.Network)) {
 		}
 	}
 	bubble.Run(t, bubble.Config{Gateways: 2, Genesis: charging}, func(t *testing.T, n *bubble.Network) {
-		o := wiredOfficeIn(t, n)
-		o.must(o.Import(o.id, "list.csv", []byte("name,email\nAnn Berg,ann@example.org\nBo,bo@example.org\nCy Lée,\n")))
-		test(o, n)
+		test(clubIn(t, n), n)
 	})
+}
+
+func clubIn(t *testing.T, n *bubble.Network) *office {
+	o := wiredOfficeIn(t, n)
+	o.must(o.Import(o.id, "list.csv", []byte("name,email\nAnn Berg,ann@example.org\nBo,bo@example.org\nCy Lée,\n")))
+	return o
 }
 
 func (o *office) adding(name, email string) error {

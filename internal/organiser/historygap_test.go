@@ -1,9 +1,11 @@
 package organiser
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
 func TestARestoreKeepsTheHistoryThatTheConsoleHad(t *testing.T) {
@@ -37,8 +39,19 @@ func TestACopyThatMissedAMemberLeavingAndReturningKnowsThatItDid(t *testing.T) {
 	})
 }
 
+// Only before edition 6 can a draft make two. This network stays in edition 5, since the boxes of its second shard are off.
 func TestTwoRollsOfOneDraftShareNoHistory(t *testing.T) {
-	inClub(t, func(o *office, _ *bubble.Network) {
+	t.Parallel()
+	config := bubble.Config{Gateways: 2, Shards: 2, Stopped: true, Genesis: func(g *genesis.Genesis) { g.Edition = genesis.FifthEdition }}
+	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
+		running := slices.Concat(n.Replicas, n.Boxes[:1], n.Gateways, n.Operators)
+		for _, node := range running {
+			node.Start()
+		}
+		for _, node := range running {
+			node.AwaitReady()
+		}
+		o := clubIn(t, n)
 		o.draftRoll()
 		launchAndRemove := func(members ...uint32) {
 			o.run()

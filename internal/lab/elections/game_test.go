@@ -129,7 +129,7 @@ func (g *game) take(s step) (refusal error) {
 }
 
 // repeatFromBackup must change nothing, and pay nothing. If it is refused, the organiser finds their later backup.
-// It is not tried of a roll that has no poll yet, which the ledger cannot look up (docs/known-issues.md).
+// It is not tried of a new roll, for which the libraries keep no record.
 func (g *game) repeatFromBackup(s step, restore func()) {
 	restoreLatest := g.front.keep()
 	restore()
