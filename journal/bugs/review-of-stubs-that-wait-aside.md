@@ -23,7 +23,7 @@ The seal that is held past V, the receipt from one replica, the later questions 
 
 ## Leads
 
-- **Through Caddy 2.6, the crowd of 10,000 lost voters in five runs of nine, and with version 4.0 in one of six:** 487 to 1,838, against 320. None had a ticket, and every result that was read warned. Caddy shared two full cores with the voters, and in the worst runs few stubs reached the gateways, so it was most likely the limit. The two pairs that were run in turns lost nobody. It may be that room is now given sooner, so that uploads take a slow proxy's time from stubs. Try it with cores to spare for the proxy. In one such run the headline was that no voter is known to have been lost.
+- **Through Caddy 2.6, the crowd of 10,000 lost voters in five runs of nine, and with version 4.0 in one of six:** 487 to 1,838, against 320. None had a ticket, and every result that was read warned. Caddy shared two full cores with the voters, and in the worst runs few stubs reached the gateways, so it was most likely the limit. The two pairs that were run in turns lost nobody. It may be that room is now given sooner, so that uploads take a slow proxy's time from stubs. Try it with cores to spare for the proxy. [That proved to be so](room-for-all-behind-a-slow-proxy.md). In one such run the headline was that no voter is known to have been lost.
 - A sorter whose memory is full stops reading, so the stubs behind it are dated late. That was not tried at its real size.
 - Headers of over about 70 KiB end their connection, since the sorter writes them out in full. Version 4.0 answered 431 if they were well compressed. The client has been told the limit of 64 KiB.
 - A few bytes can name 128 KiB of headers on a closed stream, which the sorter writes out and drops. That cost was not measured.

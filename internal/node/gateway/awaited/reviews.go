@@ -66,6 +66,9 @@ func (c *Core) lingeringFor(p *poll) time.Duration {
 func (c *Core) review(v *voter) {
 	v.due += reviewEvery
 	c.reviews.MoveToBack(v.review)
+	if c.worked >= v.roomUntil {
+		c.endRoom(v, false)
+	}
 	if v.visits == 0 && v.hand == Empty && v.silentMs == 0 && c.worked-max(v.heard, c.deaf) >= intake.W+c.lag {
 		c.tellSilence(v)
 		v.silentMs = c.nowMs
