@@ -25,8 +25,9 @@
 
 ## Still open
 
-The tester's own case needs more than five cores for the nodes and the voters together, and was not run on more. On five it still collapses: 1,306 and 2,358 changes had receipts in two runs, against 1,941 before, on a machine too crowded to tell them apart. With 2,200 voters it was 1,933, against 1,829. Once the processors are full, each change that waits adds a notice a second at each of its gateways. If its download fails, it also asks for its fates again.
+The tester's own case needs more than five cores for the nodes and the voters together, and was not run on more. On five it still collapses: 1,306 and 2,358 changes had receipts in two runs, against 1,941 before, on a machine too crowded to tell them apart. With 2,200 voters it was 1,933, against 1,829. A change whose download fails asks for its fates again.
 
 To pause a notice that had waited 1.5 s was tried once. The case collapsed all the same, though other work took half of the cores in that run. It was left out, since a pause also holds the seal. A change that kept its fates between tries could miss a later vote from another device.
 
-`TestBugChangesThatWaitForTheirParentsRepeatTheirNoticesEverySecond` shows the notices.
+Each change that waited also sent a notice a second to each of its gateways, since it was told of room that it could not use. A repeated notice is now held for 6 s instead, so clients of 4.0 gain too. Unlike a pause, that ends when its voter hangs up, and does not stop the V after which they are given up.
+One who vanishes without closing their connection holds the seal up to 6 s longer. `TestChangesThatWaitForTheirParentsSeldomRepeatTheirNotices` counts the notices. The tester's case was not run again.

@@ -15,7 +15,6 @@ import (
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
@@ -125,11 +124,8 @@ func TestAChangeThatRepeatsItsStubHasItsParentFetchedOnce(t *testing.T) {
 	})
 }
 
-// Each is told that there is room, which it cannot use. So a crowd that is held up costs a gateway more, the larger it grows.
-func TestBugChangesThatWaitForTheirParentsRepeatTheirNoticesEverySecond(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+// If each were told of room, which it cannot use, a crowd that is held up would cost a gateway a request a second for every voter.
+func TestChangesThatWaitForTheirParentsSeldomRepeatTheirNotices(t *testing.T) {
 	const voters, wait = 20, 20 * time.Second
 	run(t, bubble.Config{Shards: 1}, func(r *rig) {
 		p, code := r.poll(2*time.Minute, func(spec *api.JobSpec) { spec.Changes = 1 }), ballot.NewChangeCode()
