@@ -61,8 +61,33 @@ After a restart, two gateways gave 35,000 receipts in 100 polls within about 2 s
 
 - A stub waits longer than it did, since ballots have most of the time. So do its ticket, and the seals of other polls, for up to V.
 - Each byte is copied once more. The sorter takes 4 to 8% of a gateway's time, with the reading that it took over. At 1,000 ballots a second, two runs had 0.46 and 0.59 ms a ballot, and two without it 0.57 and 0.61, so any cost is lost in this machine's noise. A third fell to a quarter of that rate, with idle keepers, while the machine's disk was congested.
-- **Only plain HTTP/2 is sorted.** Behind nginx, which speaks HTTP/1.1, requests are still read in order. With its own TLS a gateway has the lobby, where a voter's first stub waits behind uploads, but a connection that many share is not sorted.
+- At first only plain HTTP/2 was sorted. [The rest came later](#on-tls-and-behind-nginx).
 - 80% of the best rate at a close is out of this design's reach: near a close every voter has two stubs served, at 0.2 ms each, beside 0.55 for the ballot.
+
+## On TLS, and behind nginx
+
+Those are how the product is shipped, and both still read in order.
+
+**TLS.** Go's server reads a TLS connection by itself. So the listener now does the handshake, and gives the server plain bytes, which are sorted like any others. A second server, or the one in `x/net`, would have done too, at the price of a goroutine or of a second copy of HTTP/2.
+Each connection of HTTP/2 has a sorter, and so one more goroutine, since none can begin half way.
+
+**nginx** has a connection for each request. One whose bytes begin a stub waits in a line of its own, which has every fifth turn. It is dropped if it is moot and has been hung up on.
+Two limits that were meant for strangers also applied to the proxy: 2,000 new connections a second, and 8,192 in all. It now has any rate, and all 32,768 places. Its stubs may take three quarters, which leaves places for uploads, and is below the 28,000 ports that Linux gives it. The gain of each was not measured apart.
+
+Each cell is one run, with the gateways on one core of a very crowded machine. Its speed moved by a third between runs.
+
+| Receipts a second; the gateways' ms for each; voters lost | Before | Now |
+|---|--:|--:|
+| nginx, two gateways, 16,000 voters in 2 s, 4 s before the close | 382; 1.83; 1,747 | 818; 1.09; 0 |
+| The same on shared connections of TLS | 628; 1.53; 8 | 885; 1.13; 0 |
+| The worst ten seconds of those two | 140; 196 | 736; 862 |
+| nginx, twelve gateways, 14,000 in 5 s, 5 s before the close | not run | 361; 3.08; 0 |
+
+**A mistake.** At first TLS got worse: 362 and 462 a second, and 80 where each voter had their own connections. A stub has no date in the other line, and that lack was taken for the time of the handshake. So gateways seemed swamped.
+Before that was found, the pace of pauses was blamed, and made to count the voters whose stubs were dropped, and the time that new voters took. With the mistake mended, those gave 758 and 788 a second, against 1,032 and 876 without. They were taken out.
+
+**What is left.** HTTP/1.1 over the gateway's own TLS is read in order, since its turns are taken beneath the TLS. Beyond their three quarters, nginx's stubs are turned away with no date, and results warn.
+A crowd with its own connections that needs more handshakes than there is time for before its close is still too late, with a warning.
 
 ## What else gateways did to `nation`
 

@@ -30,6 +30,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [What liars can still do, and other leads that now have tests](what-liars-can-still-do.md)
 - [Settings that an open wide poll forbids are reported as unsettled](refused-settings-called-unsettled.md)
 - [A gateway that is partly cut off or slow has a sound one named](faulty-gateway-has-a-sound-one-named.md)
+- [One poll's crowd holds other polls' seals](crowd-holds-other-seals.md)
 - [Each short motion waits for a gateway that is long dead](motion-waits-for-a-long-dead-gateway.md)
 - [One stranger's calls for missing blobs make every download wait](missing-blobs-fill-the-download-lane.md)
 - [A replica waited 3 s at its gate for a peer that had just failed](gate-waits-for-a-failed-peer.md)
@@ -163,6 +164,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A contest past its retention lost the others' voters, with no warning](outlived-contest-lost-voters.md)
 - [Nearly full boxes never freed expired ballots](full-boxes-keep-expired-ballots.md)
 - [New polls, a restart or a handover silenced an operator whose disk was slow](keyring-syncs-silence-an-operator.md)
+- [Behind a slow proxy everybody had room, and uploads kept stubs from their dates](room-for-all-behind-a-slow-proxy.md)
 - [A voter whose clock was slow waited at hung gateways until the close had passed](slow-clock-waits-at-hung-gateways.md)
 - [One stranger's calls for missing blobs make every download wait](missing-blobs-fill-the-download-lane.md)
 - [A page's stubs waited in line behind its own look-ups](stubs-waited-behind-look-ups.md)

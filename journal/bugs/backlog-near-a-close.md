@@ -1,6 +1,6 @@
 # A backlog near a close starves its own ballots
 
-**Mended behind a proxy that speaks plain HTTP/2, and partly elsewhere.**
+**Mended, up to the room for stubs that wait.**
 
 **Found by** [`nation`](../nation.md#the-whole-again), which lost 1.9 million owed voters, and on one machine by an independent test of version 4.0.
 
@@ -34,4 +34,5 @@ An earlier prototype of the same measured each part alone, in single runs on a b
 **What the first mend left.** The prototype still lost some 5,000 on a host at two thirds of its speed, and 16,000 when the crowd came in the last 10 s. Beyond a minute of lag, voters hang up before each answer, and the gateway works for nobody. Large gateways are not measured.
 
 **Tests.** `TestASwampedGatewayGivesRoomInProportionToWhatItReads`, `TestASwampedGatewayRefusesFewerUploads` and `TestAGatewayWithALongBreakKnocksOnlyAtItsOwnURL`.
-`TestABacklogNearACloseKeepsHalfOfTheBestRate` plays the crowd in the model, and package `siding` has the tests of the sorting. `TestBugABacklogThatIsReadInOrderStarvesItsBallots` is expected to fail.
+`TestABacklogNearACloseKeepsHalfOfTheBestRate` plays the crowd in the model, and package `siding` has the tests of the sorting. `TestABacklogOnAConnectionForEachRequestDrains` and `TestABacklogNearACloseDrainsAtGatewaysOfHalfTheSpeed` are in the model too.
+The first takes the place of an expected failure whose model read nginx's requests in order, as the gateway no longer does. `lonestub_linux_test.go` and `secured_test.go` in `net/limit` have the real readers.

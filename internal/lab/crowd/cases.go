@@ -5,12 +5,12 @@ import "time"
 // These costs were measured on one core: journal/voters-wait-at-two.md. Where gateways share their cores with the boxes, a store is the rest of all nodes' work.
 var (
 	Apart  = Costs{Handshake: 500 * time.Microsecond, Stub: 310 * time.Microsecond, Refused: 600 * time.Microsecond, Upload: time.Millisecond}
-	Shared = Costs{Apart.Handshake, Apart.Stub, Apart.Refused, Apart.Upload, 1600 * time.Microsecond}
+	Shared = Costs{Handshake: Apart.Handshake, Stub: Apart.Stub, Refused: Apart.Refused, Upload: Apart.Upload, Store: 1600 * time.Microsecond}
 )
 
 // Times returns the costs on a machine that is slower by some factor.
 func (c Costs) Times(factor float64) Costs {
-	for _, cost := range []*time.Duration{&c.Handshake, &c.Stub, &c.Refused, &c.Upload, &c.Store} {
+	for _, cost := range []*time.Duration{&c.Handshake, &c.Stub, &c.Refused, &c.Upload, &c.Store, &c.Moot} {
 		*cost = time.Duration(float64(*cost) * factor)
 	}
 	return c

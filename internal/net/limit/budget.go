@@ -67,7 +67,7 @@ func (b *Budget) Used() int {
 	return b.used
 }
 
-// BorrowFrom lets a lobby's budget have the places that are free behind it. Those fill only from the lobby,
+// BorrowFrom lets a budget of new connections have the places that are free behind it. Those fill only from this one,
 // so all together never hold more than before. It must be called before the budget is used.
 func (b *Budget) BorrowFrom(lenders ...*Budget) { b.lenders = lenders }
 
@@ -80,6 +80,12 @@ func (b *Budget) borrow() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.size, b.each, b.borrowed = b.size-b.borrowed+free, b.each-b.borrowed+free, free
+}
+
+func (b *Budget) capacity() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.size
 }
 
 // mostHeld is what the largest holder holds.

@@ -2,6 +2,7 @@ package limit
 
 import (
 	"bytes"
+	"io"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -42,7 +43,7 @@ const (
 type Input struct {
 	// Proxied says that any connection may be a reverse proxy's. It must be set before the input is used.
 	Proxied bool
-	// Stubs, if set, has those of plain HTTP/2 wait aside, while other requests pass. The same goes for it.
+	// Stubs, if set, has those wait aside, while other requests pass. The same goes for it.
 	Stubs *siding.Rule
 
 	queue *Queue
@@ -125,8 +126,13 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 		return c.readSorted(sorter, buffer)
 	}
 	n, came, err := c.readUnsorted(buffer)
-	if n > 0 {
+	switch {
+	case n == 0:
+	case !c.beginsStub(buffer[:n]):
 		c.takeTurn(came, c.unansweredSince(came), time.Time{})
+	case !c.waitAside(buffer[:n], came):
+		c.Close()
+		return 0, io.EOF
 	}
 	return n, err
 }
@@ -152,9 +158,7 @@ func (c *Conn) takeTurn(came, through, aside time.Time) {
 		// They are listed until the delay is noted, which a beat must have before it clears a poll.
 		defer in.through.list(through)()
 		defer in.aside.list(aside)()
-		resume := c.deadlines.pause(c.Conn)
-		inTurn = c.claim.wait(func() { c.await(turn) })
-		resume()
+		inTurn = c.awaitTurn(func() { c.await(turn) })
 	}
 	if needsTurn {
 		c.reader.beginTurn()
@@ -169,6 +173,12 @@ func (c *Conn) takeTurn(came, through, aside time.Time) {
 		in.aside.waited(aside)
 		c.noteDelay(time.Since(c.afterAnswer(since)), inTurn)
 	}
+}
+
+// awaitTurn returns how long a wait took, which counts against neither the connection's deadlines nor its claim.
+func (c *Conn) awaitTurn(wait func()) time.Duration {
+	defer c.deadlines.pause(c.Conn)()
+	return c.claim.wait(wait)
 }
 
 // await returns in a turn. A voter's stub may come meanwhile, and must not be dated by the end of that wait.
@@ -197,8 +207,7 @@ type reader struct {
 	// The present turn ends after the read turnEnds or at lapses, and the present visit after the read visitEnds.
 	reads, turnEnds, visitEnds uint64
 	lapses                     time.Time
-	// preface is what has yet to come for the connection to be sorted, or empty if that is settled.
-	preface string
+	preface                    preface
 }
 
 func (r *reader) countRead() (as precedence, needsTurn bool) {
@@ -217,6 +226,12 @@ func (r *reader) countRead() (as precedence, needsTurn bool) {
 // endVisit has the next turn follow those of the caller's other connections. A stub has no claim to a whole visit: with
 // hundreds of connections full of them, an upload that has passed those of its own would wait seconds behind all the others'.
 func (r *reader) endVisit() { r.visitEnds = min(r.visitEnds, r.reads) }
+
+// beginVisit counts a read that takes a turn of another kind.
+func (r *reader) beginVisit() {
+	r.reads++
+	r.visitEnds = r.reads + readsPerVisit - 1
+}
 
 func (r *reader) beginTurn() {
 	r.turnEnds, r.lapses = min(r.reads+readsPerTurn-1, r.visitEnds), time.Now().Add(turnLasts)
@@ -266,7 +281,7 @@ func (c *Conn) unansweredSince(came time.Time) time.Time {
 }
 
 func (c *Conn) afterAnswer(came time.Time) time.Time {
-	if came.Before(c.answered) {
+	if !came.IsZero() && came.Before(c.answered) {
 		return c.answered
 	}
 	return came

@@ -15,7 +15,7 @@ import (
 const (
 	// keptDescriptors are for the disk, and for the connections that a node opens itself.
 	keptDescriptors = 2048
-	// strangersPerSecond bounds the handshakes of connections that prove nothing.
+	// strangersPerSecond bounds the handshakes of connections that prove nothing. A proxy's are many voters', so those have no bound.
 	strangersPerSecond = 2000
 )
 
@@ -72,7 +72,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if c.move(l.strangers, c.caller) {
+		if l.strangers.borrow(); c.move(l.strangers, c.caller) {
 			return c, nil
 		}
 		c.Conn.Close()
@@ -90,7 +90,7 @@ func (l *listener) take() (*Conn, error) {
 			l.input.delays.accepted()
 		}
 		caller := Remote(inner.RemoteAddr().String())
-		if l.handshakes.Take(caller, 1) > 0 {
+		if isProxys := l.input != nil && l.input.Proxied; !isProxys && l.handshakes.Take(caller, 1) > 0 {
 			inner.Close()
 			continue
 		}
@@ -114,9 +114,12 @@ type Conn struct {
 	trunk    atomic.Pointer[trunk]
 	sorter   atomic.Pointer[siding.Sorter]
 	claim    *claim
-	// Only Read uses reader.
-	reader    reader
-	deadlines deadlines
+	// isSecured is set before it is read.
+	isSecured bool
+	// Only Read uses reader, and only the sorter sortedCame, which dates the last bytes that it has taken.
+	reader     reader
+	sortedCame time.Time
+	deadlines  deadlines
 
 	mu       sync.Mutex
 	hold     *Hold
@@ -221,8 +224,11 @@ type connKey struct{}
 
 // WithConn is an HTTP server's ConnContext, for the sake of [ConnOf].
 func WithConn(ctx context.Context, conn net.Conn) context.Context {
-	if secured, ok := conn.(*tls.Conn); ok {
-		conn = secured.NetConn()
+	switch outer := conn.(type) {
+	case *tls.Conn:
+		conn = outer.NetConn()
+	case *secured:
+		conn = outer.Conn
 	}
 	return context.WithValue(ctx, connKey{}, conn)
 }

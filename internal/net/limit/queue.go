@@ -20,6 +20,8 @@ const (
 	lookEvery = 500 * time.Microsecond
 	// Ranked requests leave one turn in so many to the others.
 	unrankedEvery = 3
+	// turnsPassing go before each stub that waits aside. That is about two uploads, as on a sorted connection.
+	turnsPassing = 4
 )
 
 // A Queue keeps requests waiting while the process is crowded. Allowances take turns,
@@ -40,6 +42,9 @@ type Queue struct {
 	ranked  []rankedCall // the lowest first
 	served  int
 	looking bool
+	// aside has waitingAside of those that wait, by caller. passed counts the turns since the last of them.
+	aside                turns
+	waitingAside, passed int
 }
 
 type rankedCall struct {
@@ -57,6 +62,16 @@ func (q *Queue) Waiting() int {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return q.waiting
+}
+
+// asideOf counts a caller's stubs that wait aside.
+func (q *Queue) asideOf(caller Caller) int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if line := q.aside.branches[caller]; line != nil {
+		return line.Value.(*turns).order.Len()
+	}
+	return 0
 }
 
 // Crowd counts all that wait for a processor, in the queue and beyond it.
@@ -105,6 +120,8 @@ const (
 	newcomer
 	// What has begun goes before all else, and cannot leave the queue.
 	begun
+	// A stub lets others pass, whoever's they are. It cannot leave the queue either.
+	aside
 )
 
 // join returns nil if there is no need to wait.
@@ -126,6 +143,9 @@ func (q *Queue) join(allowance *Allowance, caller Caller, rank uint64, as preced
 	switch {
 	case as == begun:
 		q.turns.push(allowance, caller, begun, called)
+	case as == aside:
+		q.aside.push(caller, called)
+		q.waitingAside++
 	case as == newcomer:
 		q.turns.push(allowance, caller, called).newUntil = time.Now().Add(stale)
 	case rank == 0:
@@ -140,8 +160,13 @@ func (q *Queue) join(allowance *Allowance, caller Caller, rank uint64, as preced
 
 // next removes the request whose turn it is. One must be waiting.
 func (q *Queue) next() chan struct{} {
+	others := q.waiting - q.waitingAside
+	if q.passed++; q.waitingAside > 0 && (others == 0 || q.passed > turnsPassing) {
+		q.passed, q.waitingAside = 0, q.waitingAside-1
+		return q.aside.pop().(chan struct{})
+	}
 	q.served++
-	if len(q.ranked) == 0 || (len(q.ranked) < q.waiting && q.served%unrankedEvery == 0) {
+	if len(q.ranked) == 0 || (len(q.ranked) < others && q.served%unrankedEvery == 0) {
 		return q.turns.pop().(chan struct{})
 	}
 	first := q.ranked[0]

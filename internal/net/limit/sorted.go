@@ -1,8 +1,9 @@
 package limit
 
-// A plain listener's connections of HTTP/2 are a proxy's, and each carries many voters. Package siding reorders their requests.
+// A connection of HTTP/2 may be a proxy's or a program's, and carry many voters. Package siding reorders their requests.
 
 import (
+	"io"
 	"net/http"
 	"strings"
 	"sync"
@@ -23,24 +24,43 @@ func Came(r *http.Request) (came time.Time, wasAside bool) {
 	return c.Came(), false
 }
 
+// A preface is what has yet to come for a connection to be sorted, or empty if that is settled.
+type preface string
+
+// bound keeps a read from going beyond it.
+func (p preface) bound(buffer []byte) []byte {
+	if p == "" {
+		return buffer
+	}
+	return buffer[:min(len(buffer), len(p))]
+}
+
+// endsWith takes the bytes that have been read, and reports whether they complete it.
+func (p *preface) endsWith(read []byte) bool {
+	if *p == "" {
+		return false
+	}
+	rest, matches := strings.CutPrefix(string(*p), string(read))
+	if *p = ""; matches {
+		*p = preface(rest)
+	}
+	return matches && rest == ""
+}
+
 // readUnsorted reads a connection that may turn out to be one of HTTP/2. It stops at the end of the preface.
 func (c *Conn) readUnsorted(buffer []byte) (n int, came time.Time, err error) {
-	lacking := c.reader.preface
-	if lacking != "" {
-		buffer = buffer[:min(len(buffer), len(lacking))]
-	}
-	if n, came, err = c.readDated(buffer); lacking == "" {
-		return n, came, err
-	}
-	rest, matches := strings.CutPrefix(lacking, string(buffer[:n]))
-	if c.reader.preface = ""; matches && rest != "" {
-		c.reader.preface = rest
-	} else if matches {
-		sorter := siding.New(*c.listener.input.Stubs, aheadOf{c})
-		c.sorter.Store(sorter)
-		go sorter.Sort(&source{conn: c})
+	n, came, err = c.readDated(c.reader.preface.bound(buffer))
+	if c.reader.preface.endsWith(buffer[:n]) {
+		c.beginSorting(beneath{c})
 	}
 	return n, came, err
+}
+
+func (c *Conn) beginSorting(plain io.Reader) {
+	sorter := siding.New(*c.listener.input.Stubs, aheadOf{c})
+	c.sortedCame = c.Came() // TLS may hold bytes that came with the preface
+	c.sorter.Store(sorter)
+	go sorter.Sort(source{plain, c})
 }
 
 // readSorted returns in the connection's turn.
@@ -52,6 +72,8 @@ func (c *Conn) readSorted(sorter *siding.Sorter, buffer []byte) (int, error) {
 	came := dates.Through
 	if dates.IsStub {
 		came = time.Time{} // it has its own date, and must not lend that to a later request
+	}
+	if dates.HasMoreStubs {
 		c.reader.endVisit()
 	}
 	c.takeTurn(came, dates.Through, dates.Aside)
@@ -60,16 +82,11 @@ func (c *Conn) readSorted(sorter *siding.Sorter, buffer []byte) (int, error) {
 
 // A source is a connection as its sorter reads it, with no turns.
 type source struct {
+	io.Reader
 	conn *Conn
-	came time.Time
 }
 
-func (s *source) Read(buffer []byte) (n int, err error) {
-	n, s.came, err = s.conn.readDated(buffer)
-	return n, err
-}
-
-func (s *source) Came() time.Time { return s.came }
+func (s source) Came() time.Time { return s.conn.sortedCame }
 
 // aheadOf is the memory for what has been read ahead of a connection.
 type aheadOf struct{ *Conn }
@@ -91,15 +108,17 @@ func (c aheadOf) IsFull() bool {
 var relabelled = sync.Pool{New: func() any { return new([]byte) }}
 
 // Write may return a few milliseconds before the bytes are sent.
-func (c *Conn) Write(data []byte) (int, error) {
+func (c *Conn) Write(data []byte) (int, error) { return c.relabelTo(beneath{c}, data) }
+
+func (c *Conn) relabelTo(client io.Writer, data []byte) (int, error) {
 	sorter := c.sorter.Load()
 	if sorter == nil {
-		return c.send(data)
+		return client.Write(data)
 	}
 	buffer := relabelled.Get().(*[]byte)
 	defer relabelled.Put(buffer)
 	*buffer = sorter.Relabel((*buffer)[:0], data)
-	if _, err := c.send(*buffer); err != nil {
+	if _, err := client.Write(*buffer); err != nil {
 		return 0, err // with no progress to report, the server gives the connection up
 	}
 	return len(data), nil

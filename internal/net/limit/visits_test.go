@@ -14,16 +14,10 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/siding"
 )
 
-// withStubs returns a proxy's connection whose preface has been read. So many have been sent on it, and then requests to any other paths.
-func withStubs(t *testing.T, stubs int, aheadOfOthers int64, others ...string) (*Input, *Conn) {
+// framed returns the start of a connection of HTTP/2 that has so many stubs, and then requests to any other paths.
+func framed(stubs int, others ...string) []byte {
 	const typeData, typeHeaders, endsStream, endsHeaders = 0, 1, 1, 4
-	const preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
-	input, proxy, conn := connectToACrowd(t)
-	t.Cleanup(func() { conn.Close() })
-	input.Stubs, input.idle = &siding.Rule{Path: "/stub", MaxBody: 100, IsMoot: func([]byte) bool { return false }}, func() bool { return false }
-	input.ahead.Store(aheadOfOthers)
-	conn.reader.preface = preface
-	sent := []byte(preface)
+	sent := []byte(siding.Preface)
 	for i, path := range append(slices.Repeat([]string{"/stub"}, stubs), others...) {
 		var block bytes.Buffer
 		headers := hpack.NewEncoder(&block)
@@ -32,10 +26,20 @@ func withStubs(t *testing.T, stubs int, aheadOfOthers int64, others ...string) (
 		sent = append(append(sent, 0, 0, byte(block.Len()), typeHeaders, endsHeaders, 0, 0, 0, byte(2*i+1)), block.Bytes()...)
 		sent = append(sent, 0, 0, 1, typeData, endsStream, 0, 0, 0, byte(2*i+1), 'x')
 	}
-	if _, err := proxy.Write(sent); err != nil {
+	return sent
+}
+
+// withStubs returns a proxy's connection whose preface has been read. It has been sent what [framed] gives.
+func withStubs(t *testing.T, stubs int, aheadOfOthers int64, others ...string) (*Input, *Conn) {
+	input, proxy, conn := connectToACrowd(t)
+	t.Cleanup(func() { conn.Close() })
+	input.Stubs, input.idle = &siding.Rule{Path: "/stub", MaxBody: 100, IsMoot: func([]byte) bool { return false }}, func() bool { return false }
+	input.ahead.Store(aheadOfOthers)
+	conn.reader.preface = siding.Preface
+	if _, err := proxy.Write(framed(stubs, others...)); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := io.ReadFull(conn, make([]byte, len(preface))); err != nil {
+	if _, err := io.ReadFull(conn, make([]byte, len(siding.Preface))); err != nil {
 		t.Fatal(err)
 	}
 	return input, conn

@@ -121,8 +121,8 @@ func (s *Sorter) Came(r *http.Request) (came time.Time, wasAside bool) {
 // Dates are of the oldest bytes in each line, counting those that have just been taken. One is zero if its line is empty.
 type Dates struct {
 	Through, Aside time.Time
-	// IsStub says which line the bytes are from.
-	IsStub bool
+	// IsStub says which line the bytes are from, and HasMoreStubs that they are a stub's with others behind it.
+	IsStub, HasMoreStubs bool
 }
 
 // Take waits for the next bytes that the server is to read. It fails only once there are none left.
@@ -143,7 +143,7 @@ func (s *Sorter) Take(buffer []byte) (n int, dates Dates, err error) {
 	defer s.mu.Unlock()
 	dates = Dates{Through: s.taking.came, Aside: firstDate(&s.aside)}
 	if s.taking.block != nil {
-		dates = Dates{Through: firstDate(&s.through), Aside: s.taking.came, IsStub: true}
+		dates = Dates{Through: firstDate(&s.through), Aside: s.taking.came, IsStub: true, HasMoreStubs: s.aside.Len() > 0}
 	}
 	return n, dates, nil
 }

@@ -89,14 +89,19 @@ func newLimits(config Config) *limits {
 
 // listen must be called once, before anything is served.
 func (l *limits) listen(inner net.Listener, isTLS bool, isMoot func(stub []byte) bool) net.Listener {
-	if !isTLS {
-		l.input.Stubs = &siding.Rule{Path: rpc.StubPath, MaxBody: ballot.MaxStubSize, IsMoot: isMoot}
+	l.input.Stubs = &siding.Rule{Path: rpc.StubPath, MaxBody: ballot.MaxStubSize, IsMoot: isMoot}
+	switch {
+	case isTLS:
+		limit.FitDescriptors(l.lobby, l.public, l.voters)
+		l.lobby.BorrowFrom(l.public, l.voters)
+		return limit.ListenWithLobby(inner, l.lobby, l.public, l.input)
+	case l.input.Proxied: // each stub that waits aside may have a connection, and has yet to show its pass
+		limit.FitDescriptors(l.lobby, l.public, l.voters)
+		l.public.BorrowFrom(l.lobby, l.voters)
+	default:
 		limit.FitDescriptors(l.public, l.voters)
-		return limit.ListenWith(inner, l.public, l.input)
 	}
-	limit.FitDescriptors(l.lobby, l.public, l.voters)
-	l.lobby.BorrowFrom(l.public, l.voters)
-	return limit.ListenWithLobby(inner, l.lobby, l.public, l.input)
+	return limit.ListenWith(inner, l.public, l.input)
 }
 
 func (l *limits) refused() float64 {

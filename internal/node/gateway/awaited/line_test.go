@@ -171,7 +171,10 @@ func TestBugSmallPollsWaitBehindAHotOnesHandshakes(t *testing.T) {
 
 // lateCrowd is 20,000 voters who come in 5 s to twelve slow gateways, and have 110 s.
 func lateCrowd(closes time.Duration, sorted bool) crowd.Outcome {
-	costs := crowd.Apart.Times(12)
+	return lateCrowdAt(crowd.Apart.Times(12), closes, sorted)
+}
+
+func lateCrowdAt(costs crowd.Costs, closes time.Duration, sorted bool) crowd.Outcome {
 	costs.Handshake = 0
 	poll := crowd.Poll{Voters: 20000, PerSecond: 4000, Closes: closes, Grace: 110*second - closes}
 	return crowd.Case{Polls: []crowd.Poll{poll}, Gateways: 12, Costs: costs, Sorted: sorted, Lasts: 110 * second}.Play()[0]
@@ -195,12 +198,20 @@ func TestABacklogNearACloseKeepsHalfOfTheBestRate(t *testing.T) {
 	}
 }
 
-// With a connection for each request, as behind a proxy that speaks HTTP/1.1, they are read in order.
-func TestBugABacklogThatIsReadInOrderStarvesItsBallots(t *testing.T) {
-	if bugtest.Open(t) {
-		return
+// With a connection for each request, as behind nginx, a stub that is dropped has still been accepted and read.
+func TestABacklogOnAConnectionForEachRequestDrains(t *testing.T) {
+	t.Parallel()
+	costs := crowd.Apart.Times(12)
+	costs.Moot = costs.Stub / 3
+	// It may warn, since some stubs wait for over V.
+	if o := lateCrowdAt(costs, 10*second, true); o.Sealed == 0 || o.Waiting > 0 {
+		t.Errorf("it is sealed at %v, without %d voters", o.Sealed, o.Waiting)
 	}
-	wantAllCounted(t, lateCrowd(10*second, false))
+}
+
+func TestABacklogNearACloseDrainsAtGatewaysOfHalfTheSpeed(t *testing.T) {
+	t.Parallel()
+	wantAllCounted(t, lateCrowdAt(crowd.Apart.Times(24), 10*second, true))
 }
 
 // Voters come at 70% of what these gateways can take. If each replaced a stub that was unread after 30 s, none would hear an answer.

@@ -3,6 +3,8 @@ package awaited
 import (
 	"testing"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 // pause sends a stub that finds no room, and returns when its voter is to be back.
@@ -162,4 +164,14 @@ func TestASlowShardsCrowdDoesNotComeBackAtTheOtherShardsPace(t *testing.T) {
 	s.want(s.pause(ann, time.Hour)-s.now >= 8000, "they come back at about 500 a second")
 	s.want(s.pause(number(8), 10*time.Second)-s.now < 7000, "or sooner, if time is short")
 	s.want(s.pause(Voter{Poll: elsewhere, Serial: 1 << 20, Weight: 1}, time.Hour)-s.now < 1000, "a voter of the other shard waits for none of them")
+}
+
+// Nothing says which poll a connection in the lobby is for, or that it brings no ticket.
+func TestBugACrowdInTheLobbyHoldsOtherPollsSeals(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	s := usual(t).until(-40_000)
+	s.SetLobbyWait(20 * time.Second)
+	s.until(w).says(0, 0)
 }
