@@ -18,7 +18,7 @@
 
 - [A restored folder paid for an election again](bugs/restored-folder-paid-for-an-election-again.md). Mended.
 - A restored draft of a roll with no poll was made again. That was known, and [is mended](bugs/only-a-file-knew-a-payment.md).
-- A register that caught up with a change from an older backup cannot add paper, if a contest had closed before that change. It refuses, and asks for the other copy. The test allows that.
+- A register that caught up with a change from an older backup could not add paper, if a contest had closed before that change. That [is mended](bugs/caught-up-register-refused-paper.md), unless it missed changes on both sides of the close.
 
 **The model's own mistake.** It took a newcomer in place of a leaver who had voted for weight that votes twice, on a roll where everybody weighs 1. Such a contest counts members.
 

@@ -80,3 +80,23 @@ func TestTwoRollsOfOneDraftShareNoHistory(t *testing.T) {
 		}
 	})
 }
+
+func TestACopyThatHasCaughtUpStillKnowsItsMembersFromBefore(t *testing.T) {
+	inClub(t, func(o *office, _ *bubble.Network) {
+		front := o.makeRollCalmly()
+		o.must(o.AmendMember(o.Context(), front, 2, nil))
+		restored := o.elsewhere()
+		for _, copy := range []*office{o, restored} {
+			o.must(copy.AmendMember(o.Context(), front, 1, nil))
+		}
+		p, err := restored.db.Polls.Get(front)
+		o.must(err)
+		for revision, want := range [][]uint64{{1, 1, 1}, {1, 1, 0}, {1, 0, 0}} {
+			members, err := restored.db.History.MembersAt(p, uint64(revision))
+			o.must(err)
+			if got := []uint64{members[0].Weight, members[1].Weight, members[2].Weight}; !slices.Equal(got, want) {
+				o.Errorf("at revision %d the members weighed %v, and not %v", revision, got, want)
+			}
+		}
+	})
+}

@@ -29,6 +29,13 @@ func (d *Desk) readLedgerRoll(ctx context.Context, c *client.Client, p *Poll) er
 		if p.Standing != nil && proved.Revision < l.Revision { // from a gateway that is behind, since a reset ends such a roll
 			return nil
 		}
+		if p.Standing != nil && proved.Revision > l.Revision && !p.IsBeingAmended() {
+			if isCurrent, err := hasLedgersMembers(tx, p, d.registrar(p)); err != nil {
+				return err
+			} else if isCurrent {
+				p.NoteFallingBehind()
+			}
+		}
 		if p.Standing != nil && p.Standing.HistoryFrom != nil { // one that version 4.0 kept reaches to the last revision that it read
 			p.SetHistorySpan(p.HistorySpan())
 		}

@@ -161,18 +161,23 @@ func takeUpStandingLinks(tx *store.Tables, p *Poll, registrar ed25519.PrivateKey
 	if len(behind) == 0 {
 		return nil
 	}
-	front, err := tx.Polls.Get(p.Standing.Front)
-	if err != nil {
-		return err
-	}
-	h, err := countHeads(tx, front, registrar)
-	if err != nil || !h.Matches(p.Ledger.Digest) {
+	if isCurrent, err := hasLedgersMembers(tx, p, registrar); err != nil || !isCurrent {
 		return err
 	}
 	for i, v := range behind {
 		behind[i].Generation = p.Ledger.Generations[v.Serial]
 	}
 	return tx.Members.Put(p, behind)
+}
+
+// hasLedgersMembers goes by a standing roll as it was last read.
+func hasLedgersMembers(tx *store.Tables, p *Poll, registrar ed25519.PrivateKey) (bool, error) {
+	front, err := tx.Polls.Get(p.Standing.Front)
+	if err != nil {
+		return false, err
+	}
+	h, err := countHeads(tx, front, registrar)
+	return err == nil && h.Matches(p.Ledger.Digest), err
 }
 
 // countHeads is for a standing roll's own row.

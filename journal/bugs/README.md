@@ -784,6 +784,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A lost register could not be made again from its own file](own-file-restored-nothing.md)
 - [A restored folder paid for an election again](restored-folder-paid-for-an-election-again.md)
 - [Only a file knew what had been paid for](only-a-file-knew-a-payment.md)
+- [A register that had caught up refused paper](caught-up-register-refused-paper.md)
 - [An operator's write that had been made was called expired](made-write-called-expired.md)
 - [A poll was refused since its price had risen after its quote](price-rose-after-its-quote.md)
 - [A fast clock let shares vote twice](fast-clock-let-shares-vote-twice.md)

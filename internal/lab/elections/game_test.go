@@ -42,7 +42,7 @@ type game struct {
 	restoreOld func()
 	// closedApart says that a contest has been closed before the rest.
 	closedApart bool
-	// lacksHistory says that the files in use have missed a change, and caught up with it.
+	// lacksHistory says that the files in use may have missed several changes, and caught up with them.
 	lacksHistory bool
 
 	story []string
@@ -136,8 +136,6 @@ func (g *game) repeatFromBackup(s step, restore func()) {
 	err := g.front.do(g.context(), s)
 	if g.tell("\tagain from a backup: %v", err); err != nil {
 		restoreLatest()
-	} else if s.action != launch {
-		g.lacksHistory = true
 	}
 }
 

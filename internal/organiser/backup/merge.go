@@ -97,6 +97,9 @@ func spareHolders(tx *store.Tables, polls []*store.Poll) (_ map[string]holders, 
 func keepHolders(tx *store.Tables, p *store.Poll, h holders) error {
 	if p.Standing != nil {
 		p.Standing.Former.Add(h.former)
+		if h.history != nil || len(h.voters) > 0 { // the members and their history are then of two copies
+			p.Standing.BeforeGap = nil
+		}
 		if h.history != nil {
 			p.SetHistorySpan(h.history.Joined(p.HistorySpan()))
 		}

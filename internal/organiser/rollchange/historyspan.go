@@ -27,6 +27,24 @@ func (s *State) KnowsMembersAt(revision uint64) bool {
 	return revision >= s.Ledger.Revision || (revision >= span.From && span.To >= s.Ledger.Revision)
 }
 
+// NoteFallingBehind comes before the store hears of later revisions, if its members are those of the last that it knows.
+func (s *State) NoteFallingBehind() {
+	span := s.HistorySpan()
+	if span.To < s.Ledger.Revision {
+		span.From = s.Ledger.Revision
+	}
+	if last := s.Standing.BeforeGap; last != nil && last.To+1 >= span.From { // it had missed only one, so no revision lies between
+		span.From = min(span.From, last.From)
+	}
+	s.Standing.BeforeGap = &Span{span.From, s.Ledger.Revision}
+}
+
+// RemembersMembersAt also holds for a revision from before the changes that the store missed. The history has what its members were until it caught up.
+func (s *State) RemembersMembersAt(revision uint64) bool {
+	before := s.Standing.BeforeGap
+	return s.KnowsMembersAt(revision) || (before != nil && before.From <= revision && revision <= before.To)
+}
+
 // NoteInHistory says that it now has the change which follows a revision.
 func (s *State) NoteInHistory(follows uint64) {
 	span := Span{follows, follows + 1}

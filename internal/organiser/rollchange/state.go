@@ -47,6 +47,8 @@ type Standing struct {
 	// HistoryFrom and HistoryTo are the history's [Span]. They are nil until that has a change, and version 4.0 kept only the first.
 	HistoryFrom *uint64 `json:"history_from,omitempty"`
 	HistoryTo   *uint64 `json:"history_to,omitempty"`
+	// BeforeGap is what that span was when the store last fell behind the ledger, if it has.
+	BeforeGap *Span `json:"before_gap,omitempty"`
 }
 
 // IsBeingAmended reports whether a standing roll's change is under way.

@@ -42,7 +42,7 @@ func (t History) MembersAt(p *Poll, revision uint64) ([]Member, error) {
 	if revision > p.Ledger.Revision {
 		return nil, problem.Problem("The roll has not been read since the close yet. Try again in a moment.")
 	}
-	if !p.KnowsMembersAt(revision) {
+	if !p.RemembersMembersAt(revision) {
 		return nil, problem.Problem("The roll has been changed from another copy since the close, so this one cannot tell who were its members then. Use that copy.")
 	}
 	members, err := Members(t).List(p, Everyone)
