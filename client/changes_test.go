@@ -261,6 +261,8 @@ func TestNoCloseIsPutOffBeyondTheProxiesEnd(t *testing.T) {
 		u.want("InvalidJob", u.program.Extend(u.Context(), u.Treasury, u.north, ends.Add(time.Second)))
 		u.want("InvalidJob", u.program.ExtendElection(u.Context(), u.Treasury, u.north, ends.Add(time.Second)))
 		u.want("", u.program.ExtendElection(u.Context(), u.Treasury, u.north, ends))
+		u.want("InvalidJob", u.roll.MoveProxiesEnd(u.Context(), ends.Add(-time.Second)))
+		u.want("InvalidJob", u.roll.GiveProxy(u.Context(), 1, ends.Add(-time.Second)))
 		must(0, u.roll.EndProxies(u.Context()))
 		u.want("", u.program.ExtendElection(u.Context(), u.Treasury, u.north, ends.Add(time.Second)))
 	})

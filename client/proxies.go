@@ -35,7 +35,7 @@ func (r *StandingRoll) GiveProxy(ctx context.Context, giver uint32, until time.T
 	})
 }
 
-// MoveProxiesEnd is for a meeting that runs late, or is cut short.
+// MoveProxiesEnd is for a meeting that runs late, or is cut short. Neither this nor GiveProxy brings the end before the close of an open poll.
 func (r *StandingRoll) MoveProxiesEnd(ctx context.Context, until time.Time) error {
 	return r.changeProxies(ctx, until, func(*organising.VoterRoll) ([]*api.Generation, error) { return nil, nil })
 }
@@ -44,7 +44,13 @@ func (r *StandingRoll) changeProxies(ctx context.Context, until time.Time, plan 
 	if !until.After(time.Now()) {
 		return errors.New("proxies need an end that has not passed")
 	}
-	return r.change(ctx, edit{plan: func(roll *organising.VoterRoll, _ openPolls) (*api.ChangeRoll, error) {
+	return r.change(ctx, edit{plan: func(roll *organising.VoterRoll, open openPolls) (*api.ChangeRoll, error) {
+		areHeld := slices.ContainsFunc(slices.Collect(maps.Values(roll.Generations)), records.IsProxy)
+		for _, job := range open {
+			if areHeld && organising.EndsProxiesWithin(roll.ProxiesEndMs, until.UnixMilli(), job.ClosesMs()) {
+				return nil, api.Refuse(api.Reason_REASON_INVALID_JOB, "the proxies would end before poll %d closes, and then neither holders nor givers could vote in it; give a later end, or call EndProxies", job.Id)
+			}
+		}
 		raised, err := plan(roll)
 		if err == nil && roll.ProxiesEndMs == 0 {
 			err = r.network.organiser.CheckEndsProxies(ctx)

@@ -185,7 +185,7 @@ func (d *Desk) readForAmendment(ctx context.Context, front string, request rollc
 		return nil, err
 	}
 	// Ending a stolen link waits for nothing that it can do without.
-	if err := d.readOpenPolls(ctx, c, p, len(request.Join) > 0); err != nil || !(request.MayAdd() || len(request.Leave) > 0 || request.Delegate.Gives()) {
+	if err := d.readOpenPolls(ctx, c, p, len(request.Join) > 0); err != nil || !(request.MayAdd() || len(request.Leave) > 0 || request.Delegate.Gives() || request.MoveMeetingEnd != 0) {
 		return nil, err
 	}
 	return voting.New(c).UnsealedOf(ctx, p.Number)
@@ -204,6 +204,7 @@ func openPolls(tx *store.Tables, front *Poll, seen sighting) (open []rollchange.
 	for _, p := range append(known, unknown...) {
 		o := rollchange.OpenPoll{ID: p.ID, Number: p.Number, Spec: p.Job.Spec(), Admitted: p.Admitted, Counted: p.Job.ElectorateLeft().Size, LacksTurnout: p.LacksTurnout(), InMeeting: p.InMeeting}
 		o.LacksHistory, o.HasClosed, o.Cast = p.LacksHistory(), !time.Now().Before(p.Closes()), seen.cast[p.Number]
+		o.ClosesMs = p.Job.ClosesMs()
 		o.LacksTurnout = o.LacksTurnout || p.ID == "" // the store has marked nobody in a poll that it does not know
 		if o.Spec.GetElectorate() != nil {
 			o.Spent = seen.spent

@@ -15,6 +15,8 @@
 
 **Cost.** An extension on a standing roll reads the roll. A stolen link lasts until the seal, which takes a moment unless a gateway is down; if the call's time runs out first, it is refused and changes nothing.
 
-**Not changed.** Commands and libraries do not know which polls are a meeting's, so they can still set an end before a poll's close. With commands alone, givers have no link from the end until `--end` is run: nothing runs at that time, and [a link that was issued beforehand would vote during the meeting](../proxies.md#the-end).
+**Later.** A review found that a new end, even one that came with somebody else's proxy, could still cut off those who were to last until a close. Every front end now refuses to move the end back past an open poll's close, while any proxy is held.
+
+**Not changed.** Commands and libraries do not know which polls are a meeting's, and a meeting may fall within a longer poll. So a first end can still come before a poll's close. With commands alone, givers have no link from the end until `--end` is run: nothing runs at that time, and [a link that was issued beforehand would vote during the meeting](../proxies.md#the-end).
 
 **Test.** `TestNoCloseIsPutOffBeyondTheProxiesEnd`, `TestProxiesKeepTheirEndAndNoCloseIsPutOffBeyondIt`, `TestProxiesDoNotEndBeforeAMotionThatIsOpen`, `TestNoLinkIsEndedBetweenACloseAndItsSeal`, `TestProxiesAreNotEndedBetweenACloseAndItsSeal`, `TestProxiesAreCutOffAsInGo`

@@ -13,7 +13,7 @@
 **Leads.**
 
 - A program that has given `enlarge` a list in an election keeps its groups until the latest close, even if the election ends sooner, or another program moves the member. It then refuses a link in the new group, and gives one in the old. `move` is the way out. In 4.0 only the launching program did so. To forget the groups sooner would take the gateways' word that no contest is open.
-- The commands and libraries [can still bring the proxies' end before an open poll's close](proxies-were-cut-off.md), if they are asked to. By reading, so can the console for a motion with advance votes.
+- The commands and libraries could bring the proxies' end before an open poll's close. That [is mended](proxies-were-cut-off.md).
 - By reading, the console's update has no way to say that two names under one number are one holder, unless its first file said so.
 - By reading, a format for text also changes a heading, so an older roll may not find its column.
 

@@ -10,7 +10,7 @@ import { isLegal, kinds } from "../module/crypto/question.js";
 import { isSignedBy } from "../module/crypto/signature.js";
 import { Evidence } from "../module/log/evidence.js";
 import { decode } from "../module/log/wire.js";
-import { cutsProxiesOff } from "../module/organising/closing.js";
+import { cutsProxiesOff, endsProxiesWithin } from "../module/organising/closing.js";
 import { defaultCommittees, defaultDecryptWindowMs } from "../module/organising/committee.js";
 import { areProved } from "../module/organising/dealing.js";
 import { detailsFor } from "../module/organising/details.js";
@@ -63,6 +63,7 @@ const methods = {
   pause: voteInAPause,
   weigh,
   cuts: (times) => cutsProxiesOff(...times),
+  endsWithin: (times) => endsProxiesWithin(...times),
   owed: ({ Wanted, Last, Present, Least }) => owedCount(Wanted, Last, Present, Least) ?? null,
   motion: (sides) => requestedQuestion({ kind: "motion", ...sides }).options,
   links: ({ sites, pass, ...voter }) => Object.values(linksOf(sites, voter, pass)),

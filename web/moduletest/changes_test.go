@@ -61,9 +61,11 @@ func TestProxiesAreCutOffAsInGo(t *testing.T) {
 	for i := range int64(27) {
 		cases = append(cases, [3]int64{i % 3, i / 3 % 3, i / 9})
 	}
-	for i, got := range ask[bool](t, "cuts", cases) {
-		if c := cases[i]; got.Error != "" || got.Value != organising.CutsProxiesOff(c[0], c[1], c[2]) {
-			t.Errorf("%v gives %+v in JavaScript", c, got)
+	for name, rule := range map[string]func(a, b, c int64) bool{"cuts": organising.CutsProxiesOff, "endsWithin": organising.EndsProxiesWithin} {
+		for i, got := range ask[bool](t, name, cases) {
+			if c := cases[i]; got.Error != "" || got.Value != rule(c[0], c[1], c[2]) {
+				t.Errorf("%s of %v gives %+v in JavaScript", name, c, got)
+			}
 		}
 	}
 }

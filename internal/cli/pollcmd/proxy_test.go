@@ -23,4 +23,5 @@ func TestProxiesKeepTheirEndAndNoCloseIsPutOffBeyondIt(t *testing.T) {
 	s.Refused(command.ExitRefused, "roll proxy 1 --until", "poll extend 2 --closes 8d")
 	s.Run("roll proxy 1 --until 9d")
 	s.Run("poll extend 2 --closes 8d")
+	s.Refused(command.ExitUsage, "before poll 2 closes", "roll proxy 1 --until 7d")
 }

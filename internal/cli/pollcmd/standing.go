@@ -74,6 +74,8 @@ var standingWords = map[rollchange.Obstacle]struct{ what, hint string }{
 	rollchange.GiverHolds:     {"{voter} holds a proxy, which cannot be passed on", "withdraw that first"},
 	rollchange.HoldsEnough:    {"{voter} holds as many proxies as one member may, which is {count}", "choose another holder, or raise the --cap"},
 	rollchange.OtherPollOpen:  {"poll {count} is open, and the holder could vote in it for {voter}, who no longer could", "wait for its close, or give --open-polls-too if it is one of the meeting's"},
+	rollchange.ProxiesEndMidPoll: {"the proxies would end before poll {count} closes, and then neither holders nor givers could vote in it, so nothing was changed",
+		`give a later --until; or "roll proxy {roll} --end" gives the givers new links`},
 	rollchange.ProxiesLapsed:  {"the proxies of roll {roll} have ended with the meeting, and their givers have no links", `"roll proxy {roll} --end" gives them new ones; if the meeting is not over, then give the proxies again`},
 	rollchange.AddressTaken:   {"{voter} is another member's address", ""},
 	rollchange.LeaversAddress: {"{voter} was another member's address", `"roll add" brings that member back`},

@@ -72,6 +72,7 @@ const (
 	OtherPollOpen
 	ProxiesLapsed
 	WeightVotesTwice
+	ProxiesEndMidPoll
 )
 
 const tickDifferent = "tick “This is a different person”."
@@ -137,7 +138,10 @@ var obstacleWords = map[Obstacle]string{
 	HoldsEnough:      "{voter} holds as many proxies as one member may, which is {count}.",
 	OtherPollOpen:    "Poll {count} is open, and is not one of the meeting's motions. The holder could vote in it for {voter}, who no longer could. To accept that, tick “In other open polls too”.",
 	ProxiesLapsed:    "The proxies have ended with the meeting, and their givers have no links yet. Press “End every proxy” under Proxies.",
-	NothingToRecall:  "This console knows of that link already. Open “Add a voter” again.",
+
+	ProxiesEndMidPoll: "The proxies would end before poll {count} closes. Choose a later end, or press “End every proxy”, which gives the givers their links back.",
+
+	NothingToRecall: "This console knows of that link already. Open “Add a voter” again.",
 }
 
 // An Error is an [Obstacle] with what it concerns. It is also a [problem.Problem], in the console's words. The command line has its own.

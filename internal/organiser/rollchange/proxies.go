@@ -3,6 +3,7 @@ package rollchange
 import (
 	"slices"
 
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/problem"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
@@ -34,6 +35,16 @@ func (r Request) proxiesEndMs() int64 {
 		return r.Delegate.EndsMs
 	}
 	return r.MoveMeetingEnd
+}
+
+// checkProxiesEnd leaves a meeting's motions to the console, which holds even the first proxy to those.
+func (d *draft) checkProxiesEnd() error {
+	for _, p := range d.Open {
+		if end := d.proxiesEndMs(); end != 0 && len(d.givers) > 0 && !p.InMeeting && organising.EndsProxiesWithin(d.Standing.ProxiesEndMs, end, p.ClosesMs) {
+			return Error{Obstacle: ProxiesEndMidPoll, Count: p.Number}
+		}
+	}
+	return nil
 }
 
 func (d *draft) delegate() error {

@@ -102,6 +102,8 @@ type OpenPoll struct {
 	Shifts map[uint32]Shift
 	// Predecessors have had their places taken by others since the launch.
 	Predecessors []Member
+	// ClosesMs is as it stands now.
+	ClosesMs int64
 	// InMeeting says that a chair has put it to a meeting.
 	InMeeting bool
 	// LacksTurnout says that some who have voted are not known to have.

@@ -86,7 +86,7 @@ func (d *draft) planStanding() (a *Amendment, err error) {
 }
 
 func (d *draft) editStanding() error {
-	if err := cmp.Or(d.checkNumbering(), d.leave(), d.delegate()); err != nil {
+	if err := cmp.Or(d.checkNumbering(), d.leave(), d.checkProxiesEnd(), d.delegate()); err != nil {
 		return err
 	}
 	if d.Renew != nil {

@@ -44,6 +44,12 @@ export async function run(organiser, given) {
   const passes = [old, holder.pass, ...held.map(({ pass }) => pass)];
   assert.deepEqual(await network.withdrawnAmong(passes), [old]);
 
+  // This poll outlasts the proxies anyway. Their end cannot be brought within one that does not.
+  const { id: brief } = await roll.createPoll({ ...plan, closesMs: untilMs });
+  await assert.rejects(roll.moveProxiesEnd(untilMs - 1), /before poll \d+ closes/);
+  await assert.rejects(roll.giveProxy(3, untilMs - 1), /before poll \d+ closes/);
+  await organiser.cancel(brief);
+
   const endMs = Date.now() + 1000;
   await roll.moveProxiesEnd(endMs);
   await pause(endMs - Date.now() + 1); // the meeting is then over

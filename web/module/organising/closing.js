@@ -59,6 +59,9 @@ export function extend(writer, id, closesMs, options) {
 /** Whether proxies that have yet to end would do so before a close. @type {(endMs: number, closesMs: number, nowMs: number) => boolean} */
 export const cutsProxiesOff = (endMs, closesMs, nowMs) => nowMs < endMs && endMs < closesMs;
 
+/** Whether a new end would cut off proxies that were to last until a poll's close. @type {(lastEndMs: number, endMs: number, closesMs: number) => boolean} */
+export const endsProxiesWithin = (lastEndMs, endMs, closesMs) => endMs < closesMs && closesMs <= lastEndMs;
+
 /** Their holders would otherwise lose their votes in mid-poll. @type {(writer: Writer, id: number, closesMs: number, options?: Retrying) => Promise<void>} */
 async function checkProxiesLast(writer, id, closesMs, options) {
   const { evidence } = writer.network;

@@ -14,6 +14,7 @@ import { admittedBy, cellIn, contestPlans, inContest, newElectionNonce, openJour
 import { each, findElection, guardOfMove, openingOf } from "./election.js";
 import { createInLine } from "./line.js";
 import { placesOf } from "./members.js";
+import { endsProxiesWithin } from "./closing.js";
 import { endedOf, signPaper } from "./paper.js";
 import { awaitSeals } from "./progress.js";
 import { withdrawn } from "./rollbook.js";
@@ -171,13 +172,13 @@ export class StandingRoll {
   /** @type {(place: number, untilMs: number, options?: Retrying) => Promise<void>} */
   async giveProxy(place, untilMs, options) {
     const [serial, proxiesEndMs] = [this.numberOf(place), await this.#checkedEnd(untilMs, options)];
-    await this.#change((roll) => ({ generations: [{ serial, generation: nextGeneration(generationOf(roll, serial), true) }], proxiesEndMs }), options);
+    await this.#change((roll, open) => ({ generations: [{ serial, generation: nextGeneration(generationOf(roll, serial), true) }], ...newEnd(roll, open, proxiesEndMs) }), options);
   }
 
   /** @type {(untilMs: number, options?: Retrying) => Promise<void>} */
   async moveProxiesEnd(untilMs, options) {
     const proxiesEndMs = await this.#checkedEnd(untilMs, options);
-    await this.#change(() => ({ proxiesEndMs }), options);
+    await this.#change((roll, open) => newEnd(roll, open, proxiesEndMs), options);
   }
 
   /** An edition before the fifth cannot even refuse such a write, so it would stay unsettled. @type {(untilMs: number, options?: Retrying) => Promise<number>} */
@@ -514,4 +515,11 @@ function planFor(roll, { rollHasWeights, ...plan }) {
 function generationOf({ generations }, serial) {
   if (generations.get(serial) === withdrawn) throw new RangeError("this member has been revoked for good");
   return generations.get(serial) ?? 0;
+}
+
+/** @type {(roll: Roll, open: OpenPoll[], proxiesEndMs: number) => {proxiesEndMs: number}} */
+function newEnd(roll, open, proxiesEndMs) {
+  const cut = [...roll.generations.values()].some(isProxy) && open.find(({ closesMs }) => endsProxiesWithin(roll.proxiesEndMs ?? 0, proxiesEndMs, closesMs));
+  if (cut) throw new Refusal("InvalidJob", `the proxies would end before poll ${cut.id} closes, and then neither holders nor givers could vote in it; give a later end, or call endProxies`);
+  return { proxiesEndMs };
 }

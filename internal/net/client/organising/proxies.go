@@ -27,6 +27,11 @@ func (e ProxiesEndError) Unwrap() error {
 // CutsProxiesOff reports whether proxies that have yet to end would do so before a close. web/module/organising/closing.js has the same rule.
 func CutsProxiesOff(endMs, closesMs, nowMs int64) bool { return nowMs < endMs && endMs < closesMs }
 
+// EndsProxiesWithin reports whether a new end would cut off proxies that were to last until a poll's close. The module's rule is in the same file.
+func EndsProxiesWithin(lastEndMs, endMs, closesMs int64) bool {
+	return endMs < closesMs && closesMs <= lastEndMs
+}
+
 // CheckProxiesLast comes before a poll of a standing roll is extended. It does nothing for roll 0.
 func (c *Client) CheckProxiesLast(ctx context.Context, roll uint64, closes time.Time) error {
 	if roll == 0 {
