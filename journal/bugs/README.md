@@ -21,7 +21,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Shares were put off in a rush that was no overload](shares-put-off-without-an-overload.md)
 - [Dealings were given up while they crossed a thin link](dealings-on-thin-links.md)
 - [An election takes the key window of a late draw](election-after-a-late-draw.md)
-- [Replicas that stop applying can have the members of a short window blamed](lag-blames-a-short-window.md)
 - [A lying box beside a dead one has live members named](lying-box-shows-false-service.md)
 - [Four waits at gateways and boxes](waits-at-gateways-and-boxes.md)
 - [The timer kept an early voter from gateways that 3.1 reached](timer-kept-voters-from-gateways.md)
@@ -169,6 +168,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [One stranger's calls for missing blobs make every download wait](missing-blobs-fill-the-download-lane.md)
 - [A page's stubs waited in line behind its own look-ups](stubs-waited-behind-look-ups.md)
 - [Two timely voters could be refused after the close with no warning](refused-after-the-close-unwarned.md)
+- [Replicas that stop applying can have the members of a short window blamed](lag-blames-a-short-window.md)
 - [Live members were named for lost dealings, or by a tie after a late draw](members-named-for-the-keepers-lack.md)
 - [One flipped bit in a lone box failed a poll that had receipts](flipped-bit-in-a-lone-box.md)
 - [A vote that was run again gave half of a ballot another change code](rerun-drew-another-change-code.md)

@@ -1,6 +1,6 @@
 # Replicas that stop applying can have the members of a short window blamed
 
-**Mended,** but for the cases under "What is left".
+**Mended,** but for the case under "What is left".
 
 **Showed.** In the simulation, with more faults than are drawn. Two replicas of three stopped applying just as a poll was drawn or sealed, so no member could have a proof of that. With a window of up to 5 s
 the poll failed as a timeout, and named live members. So did one with 8 s to decrypt, whose seal had been held for 4 s.
@@ -19,7 +19,9 @@ Of 40 simulated runs for each window from 2 s to 10 s, with two of three hanging
 **A window of 1 s** is over before a lag can be told from a round trip and a sync, so the log still shows under half of it as out. But nobody had read the call either, and the rules took the gateways' silence for their death.
 From edition 4, an outage in the second half of the members' time explains that silence, and the poll fails as `LedgerUnavailable`. The cost: a dead committee goes unnamed if no gateway read its call and the ledger was out too. It got no miss before.
 
-**What is left.** In a window of 2 s, a single replica that stops applying can still [keep its members too long](stopped-replica-holds-dealings.md). `TestBugAReplicaThatStopsApplyingInAWindowOfTwoSecondsHasMembersNamed` shows that, and is expected to fail. With a starved leader it is as before.
+**A single replica, in a window of 2 s.** It [sends dealings on](stopped-replica-holds-dealings.md) after a second, yet 23 of 180 such polls named live members. To send them on sooner changed none: those members watched that replica, whose keepalives went on, and never heard of the draw. It now ends its members' watches too, while some poll's window is under 6 s. By its own knowledge of that, 6 still failed, since it had stopped before the request. So pongs now say so too, and none fails. Longer windows are left alone, since thousands who move cost the other replicas dear. `TestAReplicaThatStopsApplyingInAWindowOfTwoSecondsHasNoMemberNamed` shows it, and on whole nodes `TestAReplicaThatFallsBehindSendsMembersWatchesOnOnlyInAShortWindow`.
+
+**What is left.** Replicas that are short of processors do none of this, on purpose.
 A network's least window is 10 s by default, and no miss is counted for one of under a minute.
 
 **Test.** `go test ./internal/lab/sim -run 'TestBugReplicasThatHangInAShortWindow|InAShortWindowOnAFarNetwork'`. The first fails without the fix. So does `TestReplicasThatHangInAWindowOfASecondBlameNoMember`.

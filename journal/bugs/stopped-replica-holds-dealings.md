@@ -10,6 +10,6 @@ With a key window of 3 to 5 s, 14 polls of 100 failed as `KeyGenTimeout`, and na
 **Fix.** It is outpaced too once it has been a second at one piece of applying, if Q of its peers have applied that and can sign. A queue that moves does not count, and replicas that are all slow send nobody away.
 None of 60 such polls then failed at 3, 4 or 5 s.
 
-**Cost.** A caller that is sent on uploads its work again. That was not measured in a rush. A window of [2 s or less](lag-blames-a-short-window.md) can still be missed.
+**Cost.** A caller that is sent on uploads its work again. That was not measured in a rush. A window of 2 s [took more](lag-blames-a-short-window.md).
 
 **Test.** `TestDealingsGetPastAReplicaThatHasJustStoppedApplying` in `lab/sim`, which has the seed too, and `TestAReplicaThatStopsApplyingIsOutpacedOnlyIfTheOthersCanDoWithoutIt` in `replica/core`. Both fail without the fix.

@@ -8,12 +8,17 @@ import (
 
 // These are the kinds of schedule that sweeps still fail. Most have several seeds, since a change to a core can make one play out otherwise.
 
-// Each poll closes under 3 s after its draw, and some members watch a replica that is silent or lags.
+// Each poll closes under 3 s after its draw, and some members watch a replica that is silent.
 func TestBugMembersWhoWatchASilentReplicaMissAShortKeyWindow(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
-	playSeeds(t, DrawHarsh, 44000355, 44036927, 44064208)
+	playSeeds(t, DrawHarsh, 44000355, 44036927)
+}
+
+// The same, but the replica only lags, and so can send them on.
+func TestMembersWhoWatchALaggingReplicaMeetAShortKeyWindow(t *testing.T) {
+	playSeeds(t, DrawHarsh, 44064208)
 }
 
 func TestBugALiarBesideAnotherReplicasFaultHoldsWorkUp(t *testing.T) {

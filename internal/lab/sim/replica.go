@@ -247,7 +247,9 @@ func (r *replica) publish() {
 		for _, sendOn := range r.hurried {
 			sendOn()
 		}
-		r.hurried = nil
+		if r.hurried = nil; r.status.Strict {
+			r.endStreams() // as WatchJobs does
+		}
 	}
 	if !wasOpen {
 		r.noteShut()

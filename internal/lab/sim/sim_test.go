@@ -535,10 +535,7 @@ func TestDealingsGetPastAReplicaThatHasJustStoppedApplying(t *testing.T) {
 	passes(t, drawFaults(9115193).harshened())
 }
 
-func TestBugAReplicaThatStopsApplyingInAWindowOfTwoSecondsHasMembersNamed(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestAReplicaThatStopsApplyingInAWindowOfTwoSecondsHasNoMemberNamed(t *testing.T) {
 	for seed := range uint64(60) {
 		s := Quiet(seed, 2, 3, 40, 2)
 		s.Workload.Polls[0].Requested, s.Workload.Polls[0].Windows.KeyGen = workload.Range{0.2, 0.2}, 2

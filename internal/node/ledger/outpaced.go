@@ -18,14 +18,24 @@ func unlessOutpaced[Request, Response any](ctx context.Context, n *node, serve f
 	if keeping.Err() != nil {
 		return nil, errOutpaced
 	}
+	var response *Response
+	err := unlessEnded(ctx, keeping, func(ctx context.Context) (err error) {
+		response, err = serve(ctx, request)
+		return err
+	})
+	return response, err
+}
+
+// unlessEnded serves a call, and sends its caller on once keeping ends.
+func unlessEnded(ctx, keeping context.Context, serve func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(keeping, cancel)()
-	response, err := serve(ctx, request)
+	err := serve(ctx)
 	if err != nil && keeping.Err() != nil {
-		return nil, errOutpaced
+		return errOutpaced
 	}
-	return response, err
+	return err
 }
 
 func (p procedures) GetFates(ctx context.Context, request *api.GetFatesRequest) (*api.GetFatesResponse, error) {

@@ -1058,6 +1058,7 @@ type Pong struct {
 	LacksSnapshot bool                   `protobuf:"varint,6,opt,name=lacks_snapshot,json=lacksSnapshot,proto3" json:"lacks_snapshot,omitempty"` // it would like a savepoint
 	CannotSign    bool                   `protobuf:"varint,7,opt,name=cannot_sign,json=cannotSign,proto3" json:"cannot_sign,omitempty"`          // one of its disks hangs, or it is far behind in applying
 	LacksSigners  bool                   `protobuf:"varint,8,opt,name=lacks_signers,json=lacksSigners,proto3" json:"lacks_signers,omitempty"`    // it hears too few that can sign, so time would not run if it led
+	Strict        bool                   `protobuf:"varint,9,opt,name=strict,proto3" json:"strict,omitempty"`                                    // it knows of somebody who has only seconds
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1148,6 +1149,13 @@ func (x *Pong) GetLacksSigners() bool {
 	return false
 }
 
+func (x *Pong) GetStrict() bool {
+	if x != nil {
+		return x.Strict
+	}
+	return false
+}
+
 var File_quorumglass_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
@@ -1227,7 +1235,7 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\x04Ping\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x1a\n" +
-	"\blaggards\x18\x03 \x01(\rR\blaggards\"\xfe\x01\n" +
+	"\blaggards\x18\x03 \x01(\rR\blaggards\"\x96\x02\n" +
 	"\x04Pong\x12-\n" +
 	"\x04ping\x18\x01 \x01(\v2\x19.quorumglass.peer.v1.PingR\x04ping\x12\x12\n" +
 	"\x04wall\x18\x02 \x01(\x03R\x04wall\x12\x12\n" +
@@ -1237,7 +1245,8 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\x0elacks_snapshot\x18\x06 \x01(\bR\rlacksSnapshot\x12\x1f\n" +
 	"\vcannot_sign\x18\a \x01(\bR\n" +
 	"cannotSign\x12#\n" +
-	"\rlacks_signers\x18\b \x01(\bR\flacksSignersBHZFgithub.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpbb\x06proto3"
+	"\rlacks_signers\x18\b \x01(\bR\flacksSigners\x12\x16\n" +
+	"\x06strict\x18\t \x01(\bR\x06strictBHZFgithub.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpbb\x06proto3"
 
 var (
 	file_quorumglass_peer_v1_peer_proto_rawDescOnce sync.Once
