@@ -23,6 +23,8 @@ Ousting gains nothing here, since on purpose it bears with one pause for as long
 **Traced again in version 3.1.** The next leader's first entry comes 1.11 s after the pause, and so after the close. Only two dealings of three had been sent by the pause, so even to log at once all that the old leader held would make no key. Nothing was changed.
 Harsh seeds 44000355, 44006166, 44008735 and 51009100 are alike: the draw comes 2 to 3 s before the close, and members watch a replica that has just fallen silent. They leave it when a keepalive, due every 2.5 s, is late. A shorter one would only move the limit, and is most of what an idle operator costs.
 
+**Tried again in version 4.1.** Of those members' three seeds, one had a replica that only lagged, and [that now sends them on](lag-blames-a-short-window.md). The other two pass in the simulation with a keepalive of 1 s, or with a second watch at the next replica. Neither was kept. The first more than doubles what thousands of idle operators cost, and the second doubles every replica's connections and news, both for polls that close under 3 s after their draw. Neither saves the poll whose leader is paused.
+
 **Alike, and mended.** A leader whose disk hung kept the lead for over 3 s, and drew nothing meanwhile, so a poll that closed sooner failed as `RandomnessTimeout`. It now hands over once an entry that the others have committed has waited a second for its own disk, while theirs take under a quarter of that. Without that last condition, disks that were all slow passed the lead around.
 None of 40 draws of harsh seed 4114 fails (`TestAHungLeaderLeavesAShortPollItsDraw`).
 
