@@ -82,3 +82,23 @@ func (n *Node) canvassTakes(candidate int) time.Duration {
 	}
 	return min(n.roundTripTo(candidate)+onward, patience)
 }
+
+// hastyVotes are those that a replica has given, since it last heard a leader, to candidates of version 4.0.
+// Such a one does stand again, so beside a slow disk it cannot win, and it voids the terms of those who could.
+type hastyVotes struct {
+	count int
+	last  time.Duration // on Node.awake
+}
+
+func (n *Node) noteVote(vote Vote) {
+	if vote.For != 0 && n.members[memberOf(vote.For)].hasty {
+		n.election.hasty = hastyVotes{n.election.hasty.count + 1, n.awake}
+	}
+}
+
+// standsInstead reports whether such a candidate has had its turns, and this replica's log is as good as the one that it asks with.
+func (n *Node) standsInstead(candidate int, request *raftpb.Message) bool {
+	given := n.election.hasty
+	hadTurns := given.count >= 2 && n.awake-given.last < 2*longestVote
+	return n.members[candidate].hasty && hadTurns && !n.log.last.Behind(Position{request.GetLogTerm(), request.GetIndex()})
+}

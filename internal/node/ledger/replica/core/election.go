@@ -49,6 +49,7 @@ type electionTimer struct {
 	yielded       bool          // to a far candidate, since its own last campaign
 	withdrawn     bool          // from its latest campaign, in favour of a rival or of a fresh turn
 	resigned      bool          // it led, and has heard no leader since
+	hasty         hastyVotes
 	// favourite is set until its first campaign, on the member whose log the others copy.
 	favourite bool
 	// sent is the latest that each member was sent since a leader was last heard.
@@ -76,6 +77,7 @@ func (n *Node) upTo(d time.Duration) time.Duration {
 func (n *Node) heardLeader(leader int) {
 	n.election.silence, n.election.favourite, n.election.resigned = 0, false, false
 	n.election.campaignAt, n.election.yielded = patience+n.turnAfter(leader), false
+	n.election.hasty = hastyVotes{}
 	clear(n.election.sent[:])
 }
 

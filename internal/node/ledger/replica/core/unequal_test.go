@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -63,6 +64,44 @@ func TestSimulationOfUnequalDisksAndLinks(t *testing.T) {
 		}
 		if err := w.play(randomSchedule); err != nil {
 			t.Errorf("%v; replay with -seed=%d -schedules=1: %v", size, seed, err)
+		}
+	})
+}
+
+// runVersion40 has some machines stand again while votes are being written for them, and say nothing of that in their pongs.
+func (w *world) runVersion40(old ...*machine) {
+	w.tamper = func(m *machine) {
+		if slices.Contains(old, m) {
+			m.node.election.votedAt, m.node.election.hasty = -time.Hour, hastyVotes{}
+		}
+	}
+	w.intercept = func(m Message) bool {
+		if pong := m.Control.GetPong(); pong != nil && slices.Contains(old, w.machines[m.From]) {
+			pong.KeepsTerm = false
+		}
+		return false
+	}
+}
+
+// Of the three that outlive the leader, one has a slow disk, and only one has been upgraded.
+func TestALeaderIsElectedBesideASlowDiskInTheMiddleOfAnUpgrade(t *testing.T) {
+	partOfTheSeeds(16, func(seed uint64) {
+		err := size{3, 4}.world(seed).play(func(w *world) {
+			w.bootAll()
+			w.run(2 * time.Second)
+			leader, rest := w.leader(), w.rand.Perm(3)
+			slow := w.past(leader, 1+rest[0])
+			slow.syncTakes = pick(w, 900*time.Millisecond, 2*time.Second)
+			w.runVersion40(w.past(leader, 1+rest[1]), pick(w, slow, w.past(leader, 1+rest[2])))
+			w.run(5*time.Second + w.upTo(2*time.Second))
+			w.leader().crash()
+			if !w.runUntil(30*time.Second, func() bool { return w.leader() != nil }) {
+				violated("with syncs of %v, there is no leader", slow.syncTakes)
+			}
+			w.heal()
+		})
+		if err != nil {
+			t.Errorf("replay with -seed=%d -schedules=1: %v", seed, err)
 		}
 	})
 }

@@ -1059,6 +1059,7 @@ type Pong struct {
 	CannotSign    bool                   `protobuf:"varint,7,opt,name=cannot_sign,json=cannotSign,proto3" json:"cannot_sign,omitempty"`          // one of its disks hangs, or it is far behind in applying
 	LacksSigners  bool                   `protobuf:"varint,8,opt,name=lacks_signers,json=lacksSigners,proto3" json:"lacks_signers,omitempty"`    // it hears too few that can sign, so time would not run if it led
 	Strict        bool                   `protobuf:"varint,9,opt,name=strict,proto3" json:"strict,omitempty"`                                    // it knows of somebody who has only seconds
+	KeepsTerm     bool                   `protobuf:"varint,10,opt,name=keeps_term,json=keepsTerm,proto3" json:"keeps_term,omitempty"`            // as a candidate it waits for votes that are being written. Version 4.0 leaves it out.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1156,6 +1157,13 @@ func (x *Pong) GetStrict() bool {
 	return false
 }
 
+func (x *Pong) GetKeepsTerm() bool {
+	if x != nil {
+		return x.KeepsTerm
+	}
+	return false
+}
+
 var File_quorumglass_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
@@ -1235,7 +1243,7 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\x04Ping\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x1a\n" +
-	"\blaggards\x18\x03 \x01(\rR\blaggards\"\x96\x02\n" +
+	"\blaggards\x18\x03 \x01(\rR\blaggards\"\xb5\x02\n" +
 	"\x04Pong\x12-\n" +
 	"\x04ping\x18\x01 \x01(\v2\x19.quorumglass.peer.v1.PingR\x04ping\x12\x12\n" +
 	"\x04wall\x18\x02 \x01(\x03R\x04wall\x12\x12\n" +
@@ -1246,7 +1254,10 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\vcannot_sign\x18\a \x01(\bR\n" +
 	"cannotSign\x12#\n" +
 	"\rlacks_signers\x18\b \x01(\bR\flacksSigners\x12\x16\n" +
-	"\x06strict\x18\t \x01(\bR\x06strictBHZFgithub.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpbb\x06proto3"
+	"\x06strict\x18\t \x01(\bR\x06strict\x12\x1d\n" +
+	"\n" +
+	"keeps_term\x18\n" +
+	" \x01(\bR\tkeepsTermBHZFgithub.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpbb\x06proto3"
 
 var (
 	file_quorumglass_peer_v1_peer_proto_rawDescOnce sync.Once
