@@ -973,6 +973,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A lone replica's fast clock does lasting harm (open for a boot with no time service)](lone-replicas-fast-clock.md)
 - [Read errors were taken for absence](read-errors-taken-for-absence.md)
 - [A replica could not start on a full disk](start-on-a-full-disk.md)
+- [A replica that was stopped as it entered an era exited with an error, or did not stop](stop-at-a-restart.md)
 - [Replicas of 4.0 voided election after election beside a slow disk](slow-election-in-an-upgrade.md)
 - [`/readyz` passed a replica that knew that it was unwell](ready-though-unwell.md)
 - [A stopping replica left the quorum a second before it exited](stopping-replica-lingered.md)

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger"
@@ -34,12 +37,14 @@ func (n node) restartAfter(ctx context.Context, ended error) error {
 		if sleep.For(ctx, restWhenFull) != nil {
 			return nil // all that it confirmed is durable
 		}
-	case ctx.Err() != nil:
-		return ended
 	case errors.Is(ended, ledger.ErrNewEra):
 		level = slog.LevelInfo
-	case !errors.Is(ended, replica.ErrDamaged):
+	case ctx.Err() != nil || !errors.Is(ended, replica.ErrDamaged):
 		return ended
+	}
+	signal.Reset(os.Interrupt, syscall.SIGTERM) // one that was caught from now on would be lost with this process
+	if ctx.Err() != nil {
+		return nil
 	}
 	n.log.Log(ctx, level, "starting afresh", "why", ended)
 	if err := handOn(ledger.TokenOf(ended)); err != nil {

@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"syscall"
 	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/node/ledger"
 )
 
 func TestAReplicaThatLacksRoomSaysSoAndStopsCleanly(t *testing.T) {
@@ -19,5 +21,13 @@ func TestAReplicaThatLacksRoomSaysSoAndStopsCleanly(t *testing.T) {
 	}}
 	if err := n.restartAfter(ctx, &fs.PathError{Op: "sync", Path: "keys/floor", Err: syscall.ENOSPC}); err != nil || !errors.Is(said, errNoRoom) {
 		t.Errorf("it said %v, and ended with %v", said, err)
+	}
+}
+
+func TestAReplicaThatIsStoppedAsItEntersAnEraStopsCleanly(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	stop()
+	if err := (node{}).restartAfter(ctx, ledger.ErrNewEra); err != nil {
+		t.Error(err)
 	}
 }
