@@ -11,6 +11,6 @@ A failed sync is still never tried again: the new process goes through the gate,
 
 **Measured.** Four real replicas, each on a full tmpfs, were killed or stopped three times over. Each waited, a stop took 0.01 s while it waited to start, and all were ready 0.8 s after room came. With `ENOSPC` injected into its syncs for 8 s, a replica came back by itself.
 
-**Cost.** A replica that waits to start gives no results, so the runbook still says not to restart a full one.
+**Still open.** A replica that waits to start gives no results, so the runbook still says not to restart a full one. A file of ballast, freed at such a start, was not built. It must cover the log's replay, up to 128 MB, and whatever filled the disk can take it first. `TestBugAReplicaThatStartsOnAFullDiskGivesNoResults` is expected to fail.
 
 **Test.** `TestAStartOnAFullDiskWaitsForRoom`, `TestAStartThatWaitsForRoomCanBeStopped`, `TestAReplicaThatWaitsForRoomStopsWithoutIt`, `TestAReplicaThatLacksRoomSaysSoAndStopsCleanly`.

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 // fullWhile refuses every write while full is set.
@@ -63,4 +65,21 @@ func TestAReplicaThatWaitsForRoomStopsWithoutIt(t *testing.T) {
 	if err := p.halt(); !IsFull(err) {
 		t.Errorf("it stopped with %v", err)
 	}
+}
+
+func TestBugAReplicaThatStartsOnAFullDiskGivesNoResults(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	c := newCluster(t, 1)
+	c.write(0, 3, 100)
+	c.stop(0)
+	var full atomic.Bool
+	full.Store(true)
+	c.configs[0].FS = fullWhile(&full)
+	c.configs[0].LacksRoom = func() {
+		t.Error("it waits for room before it can read")
+		full.Store(false)
+	}
+	c.start(0)
 }
