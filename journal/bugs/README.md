@@ -20,6 +20,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Replicas that restart together can take over 2 s to serve, and voters in line are lost](slow-restart-loses-voters.md)
 - [Shares were put off in a rush that was no overload](shares-put-off-without-an-overload.md)
 - [Dealings were given up while they crossed a thin link](dealings-on-thin-links.md)
+- [Full disks and dead boxes hid results and receipts](results-and-receipts-could-not-be-read.md)
 - [An election takes the key window of a late draw](election-after-a-late-draw.md)
 - [A lying box beside a dead one has live members named](lying-box-shows-false-service.md)
 - [Four waits at gateways and boxes](waits-at-gateways-and-boxes.md)
@@ -175,7 +176,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A vote that was run again gave half of a ballot another change code](rerun-drew-another-change-code.md)
 - [A large election's list of polls could not be decoded](dense-list-of-a-roll.md)
 - [Each short motion waited for a gateway that is long dead](motion-waits-for-a-long-dead-gateway.md)
-- [Full disks and dead boxes hid results and receipts](results-and-receipts-could-not-be-read.md)
 - [A member that started beside a silent replica gave no share for 5 s](member-starts-beside-a-silent-replica.md)
 - [Beside a dead box, one whose syncs took over 3 s let no ballot through](slow-box-beside-a-dead-one.md)
 - [Boxes whose disks hang on dealings were ready, and polls were sold on them](hung-boxes-are-ready-and-sold.md)

@@ -12,6 +12,10 @@
 
 **Not chosen.** To fall back on an unproved result by itself would let two lying gateways hold any proofs back. And the console would keep such a report for good, after a brief outage. So it and callbacks still wait. To have every voter's program ask for its receipt in an outage would double the load of a crowd.
 
-**Cost.** An organiser whose gateways take over 4 s to show a release is told that the result is still locked. With full disks, anybody else who asks for a locked result hears nothing, and not `Locked`. A gateway that restarts while the disks are full does not know who has voted, so that voter needs `receipt check`. A box that restarts then gives no proofs until the ledger has room, since it first asks for the settings.
+**Cost.** An organiser whose gateways take over 4 s to show a release is told that the result is still locked. With full disks, anybody else who asks for a locked result hears nothing, and not `Locked`.
+
+**Measured** three times on real processes, with four keepers and boxes apart: with the shard down, with every replica full, and with both. Plain and wide results took up to 0.3 s. With full disks a locked one took 4.2 s, a repeated vote 1.1 s, and `receipt check` 5 s, for which it awaits the latest checkpoint. A reader who had not waived the proofs was told of that choice after 7 s.
+
+**Open.** A box that restarts while the replicas are full gives no proofs until they have room, since it opens only once Q of them have signed the settings. No fix was tried: it would have to serve reads from a folder that it may not yet store in. `--without-proofs` works meanwhile. By reading, a gateway that restarts then does not know who has voted, so that voter needs `receipt check`. `TestBugBoxesThatRestartBesideFullReplicasGiveNoProofs` is expected to fail.
 
 **Tests.** In `lab/bubble`: `TestFullDisksGiveALockedResultToItsOrganiser`, `TestFullDisksGiveTheReceiptOfACountedBallotThatIsSentAgain` and `TestAResultIsGivenWithoutItsProofsOnlyOnRequestWhileItsBoxesAreDown`. For the module, `TestTheModuleOpensALockThoughNobodySaysWhetherItIsReleased`.

@@ -12,6 +12,8 @@
 - Gateways and carriers ask again only for the words that aged meanwhile. A carrier used to ask the slow box again too.
 - A box whose write took 10 s goes on syncing, and stays unready, until a sync is quicker. No poll is sold on it.
 
+On real processes, twelve voters were then all counted at 3.5 and at 6 s. The slowest waited 7 and 18 s, and the results took 10 and 15.
+
 **Not chosen.** A store that outlives the gateway's verdict that the shard is out would have to keep ballots whose voters were sent elsewhere, and would not help a gateway of 4.0.
 
 **Cost.** A disk that was slow and then hangs is found out after up to 10 s, and not 3. A carrier waits up to 20 s, and not 10, for a needed box that passes its probes. A box whose syncs take 10 s or more counts as down.

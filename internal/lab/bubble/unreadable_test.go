@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
@@ -20,9 +21,9 @@ import (
 )
 
 // withDisksToFill gives a test what fills every replica's disk, and returns once each has found that out.
-func withDisksToFill(t *testing.T, test func(t *testing.T, n *bubble.Network, fill func())) {
+func withDisksToFill(t *testing.T, shards int, test func(t *testing.T, n *bubble.Network, fill func())) {
 	var full atomic.Bool
-	config := bubble.Config{Replicas: 3, Replica: func(_ *bubble.Node, cfg *ledger.Config) { cfg.Disk = filling{vfs.Default, &full} }}
+	config := bubble.Config{Replicas: 3, Shards: shards, Replica: func(_ *bubble.Node, cfg *ledger.Config) { cfg.Disk = filling{vfs.Default, &full} }}
 	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
 		defer full.Store(false) // or they could not stop
 		test(t, n, func() {
@@ -35,7 +36,7 @@ func withDisksToFill(t *testing.T, test func(t *testing.T, n *bubble.Network, fi
 }
 
 func TestFullDisksGiveALockedResultToItsOrganiser(t *testing.T) {
-	withDisksToFill(t, func(t *testing.T, n *bubble.Network, fill func()) {
+	withDisksToFill(t, 0, func(t *testing.T, n *bubble.Network, fill func()) {
 		spec := n.Spec(10 * time.Second)
 		spec.LockKey = organising.AskForLock(true)
 		p := n.Request(spec)
@@ -55,7 +56,7 @@ func TestFullDisksGiveALockedResultToItsOrganiser(t *testing.T) {
 }
 
 func TestFullDisksGiveTheReceiptOfACountedBallotThatIsSentAgain(t *testing.T) {
-	withDisksToFill(t, func(t *testing.T, n *bubble.Network, fill func()) {
+	withDisksToFill(t, 0, func(t *testing.T, n *bubble.Network, fill func()) {
 		p := n.Request(n.Spec(time.Hour))
 		pass := organising.New(n.Client).PassFor(n.Treasury, p.Job, organising.Voter{Weight: 1})
 		saved := must(p.Make(pass, []voting.Answer{{1}})).Data
@@ -97,6 +98,26 @@ func TestAResultIsGivenWithoutItsProofsOnlyOnRequestWhileItsBoxesAreDown(t *test
 			if !slices.Equal(result.Counts, []uint64{0, 1, 0}) || !result.Unproved || !slices.Contains(result.Trusted, evidence.TrustedWaived) {
 				t.Errorf("the %s poll gives %+v", kind, result)
 			}
+		}
+	})
+}
+
+func TestBugBoxesThatRestartBesideFullReplicasGiveNoProofs(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	withDisksToFill(t, 1, func(t *testing.T, n *bubble.Network, fill func()) {
+		p := n.Request(n.Spec(10 * time.Second))
+		must(p.Vote(0, voting.Answer{1}))
+		p.Result()
+		fill()
+		for _, box := range n.Boxes {
+			box.Kill()
+			box.Start()
+		}
+		time.Sleep(15 * time.Second)
+		if _, err := observing.New(n.NewClient()).ResultUnlessAway(n.Context(), nil, p.ID); err != nil {
+			t.Errorf("a reader gets no result: %v", err)
 		}
 	})
 }
