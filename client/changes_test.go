@@ -214,16 +214,44 @@ func TestALinkThatIsReplacedAfterOneConstituencyHasClosedVotesInNoOther(t *testi
 	})
 }
 
-func TestBugARestartedProgramMovesNobodyOnceAVoterHasLeft(t *testing.T) {
+func TestARestartedProgramMovesAMemberOnceAVoterHasLeft(t *testing.T) {
+	inUnion(t, []uint64{60, 10, 10, 10}, func(_ *testing.T, u *union) {
+		u.elect(seat("North"), seat("South"))
+		u.vote(u.north, 0)
+		u.want("", u.roll.Revoke(u.Context(), 0))
+		u.restart()
+		bought := u.members
+		bought.Voters = slices.Clone(bought.Voters)
+		bought.Voters[1].Weight += 60
+		u.want("InvalidJob", u.roll.Move(u.Context(), 1, "South", bought))
+		u.want("", u.roll.Move(u.Context(), 1, "South", u.members))
+		u.want("InvalidJob", u.roll.Enlarge(u.Context(), bought))
+	})
+}
+
+func TestBugARestartedProgramMovesNobodyOnceAVoterHasLeftAndALinkWasReplaced(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
 	inUnion(t, []uint64{60, 10, 10, 10}, func(_ *testing.T, u *union) {
 		u.elect(seat("North"), seat("South"))
 		u.vote(u.north, 0)
-		u.want("", u.roll.Revoke(u.Context(), 0))
+		u.want("", errors.Join(u.roll.Revoke(u.Context(), 0), u.roll.Replace(u.Context(), 2)))
 		u.restart()
 		u.want("", u.roll.Move(u.Context(), 1, "South", u.members))
+	})
+}
+
+func TestBugAProgramKeepsAMembersGroupAfterAnEarlyClose(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	inUnion(t, make([]uint64, 4), func(t *testing.T, u *union) {
+		u.elect(seat("North"), seat("South"))
+		u.want("", errors.Join(u.program.Cancel(u.Context(), u.Treasury, u.north), u.program.Cancel(u.Context(), u.Treasury, u.south), u.roll.Replace(u.Context(), 0)))
+		if _, _, err := u.roll.Link(0, client.Voter{Group: "South"}); err != nil {
+			t.Error(err)
+		}
 	})
 }
 

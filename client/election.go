@@ -13,6 +13,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client/election"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/internal/sys/lockfile"
 )
@@ -143,6 +144,9 @@ func (r *StandingRoll) CreateElection(ctx context.Context, e Election, file stri
 	launch := election.Launch{Client: r.network.organiser, Payer: r.payer, Registrar: r.registrar, Limit: context.WithCancel}
 	if launch.Journal, err = election.OpenJournal(saved, func(data []byte) error { return durable.WriteFile(file, data, 0o600) }); err != nil {
 		return nil, err
+	}
+	if saved == nil {
+		launch.Journal.UseNonce(r.nonceWith(e.Voters, records.NewNonce()))
 	}
 	var launched *election.Election
 	err = r.following(ctx, func(roll *organising.VoterRoll) error {

@@ -148,9 +148,18 @@ func (r *StandingRoll) admitWeights(ctx context.Context, roll *organising.VoterR
 			holdings[place].Rose = holdings[place].Rose || hasMissed
 			holdings[place].Cast = max(holdings[place].Cast, cast[r.PublicNumber(uint32(place))])
 		}
-		if twice := election.Weigh(holdings).Twice; len(twice) > 0 {
-			return refuseTwice(job.Id, twice[0], cast[r.PublicNumber(uint32(twice[0]))] > holdings[twice[0]].After)
+		twice := election.Weigh(holdings).Twice
+		if len(twice) == 0 {
+			continue
 		}
+		if slices.Equal(l.first, l.most) && !replacedElsewhere(roll, spec.RollRevision, own) {
+			if isFirst, err := r.wasLaunchedWith(ctx, job, list); err != nil {
+				return err
+			} else if isFirst { // so it gives nobody more
+				continue
+			}
+		}
+		return refuseTwice(job.Id, twice[0], cast[r.PublicNumber(uint32(twice[0]))] > holdings[twice[0]].After)
 	}
 	maps.Copy(r.book.stakes, next)
 	return nil

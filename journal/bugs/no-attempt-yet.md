@@ -6,8 +6,7 @@
 
 - 1,500 polls that closed together, with a restarted gateway and a paused ledger, did not recover in two runs of two. A third run, whose observers shared one client, did.
 - An observer prepares 48 polls at a time, so thousands on a dead shard hold up other polls' results.
-- With over half of the stake dead, every new poll is refused for three days.
 
 ## The commands
 
-- `vote --change` cannot change an election's whole ballot. `vote` called a true refusal unproved beside a dead gateway.
+- `vote` called a true refusal unproved beside a dead gateway.

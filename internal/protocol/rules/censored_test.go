@@ -25,3 +25,19 @@ func TestBugHeartbeatsThatAreKeptOutTakeMostOfTheStakeFromTheDraw(t *testing.T) 
 		}
 	}
 }
+
+// To the rules this is the case above, and that one wants the opposite.
+func TestBugNoPollIsSoldForDaysOnceMostOfTheStakeHasGone(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	w := boxedWorld(t, boxedGenesis())
+	w.must(w.away("op1", "op2", "op3"))
+	w.now = w.now.Add(24 * time.Hour)
+	w.apply(nil, 0)
+	spec := w.specV3()
+	spec.Committee = 2
+	if err := w.submit(w.request("alice", spec), 0).Err; err != nil {
+		t.Error(err)
+	}
+}

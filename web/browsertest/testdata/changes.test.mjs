@@ -90,6 +90,17 @@ const cases = {
     await roll.revoke(3);
   },
 
+  async "a restarted program moves a member once one who has voted has left, but gives them no weight"(connecting) {
+    const { roll, voters, members, polls: [north], vote } = await elect(connecting, [60, 10, 10, 10]);
+    await vote(north, 0);
+    await roll.revoke(0);
+    const restarted = await (await connectOrganiser(connecting)).roll(roll.id);
+    const bought = { ...members, voters: voters.with(1, { ...voters[1], weight: 70 }) };
+    await assert.rejects(restarted.move(1, "South", bought), /they have voted with/);
+    await restarted.move(1, "South", members);
+    await assert.rejects(restarted.enlarge(bought), /they have voted with/);
+  },
+
   async "weight that has voted in a constituency which has closed does not vote in another"(connecting) {
     const { roll, voters, members, polls: [north], vote, weightCast } = await elect(connecting, [60, 10, 10, 10]);
     await vote(north, 0);

@@ -44,8 +44,8 @@ export async function openingOf(writer, id, options) {
   throw new Refusal("Unavailable", `it is not known yet whether poll ${id} has opened`);
 }
 
-/** @type {(writer: Writer, record: Proved, options?: Retrying) => Promise<{election?: Message, contest?: number}>} */
-async function detailsOf(writer, { requested: { spec } }, options) {
+/** @type {(writer: Writer, record: {requested: {spec: any}}, options?: Retrying) => Promise<{election?: Message, contest?: number}>} */
+export async function detailsOf(writer, { requested: { spec } }, options) {
   return spec.roll && spec.detailsHash ? decode("Details", await writer.read((call) => blobFrom(call, spec.detailsHash), options)) : {};
 }
 

@@ -1,5 +1,7 @@
 // Tells weights.js what a program knows of its members' weights. What it does not know, it takes for the worse. It follows client/stakes.go.
 
+import { concat, fromBase64, toBase64, toHex } from "../bytes.js";
+import { hmac } from "../crypto/registrar.js";
 import { isProxy } from "../net/rolls.js";
 import { Refusal } from "../refusal.js";
 import { weigh } from "./weights.js";
@@ -16,7 +18,18 @@ import { weigh } from "./weights.js";
  * @property {Map<number, number>} own the weights of the present links that it has replaced, by voter number
  * @property {(poll: OpenPoll) => Promise<Map<number, number>>} castIn
  * @property {(poll: OpenPoll) => Promise<Map<number, number>>} spentIn is empty but for a constituency
+ * @property {(poll: OpenPoll, list: Terms[]) => Promise<boolean>} wasLaunchedWith
  */
+
+/**
+ * Ends an election's nonce with a keyed digest of its weights, so that a program which has restarted can tell that a list gives nobody more.
+ * @type {(registrar: Uint8Array, list: Terms[], nonce: string) => string}
+ */
+export function nonceWith(registrar, list, nonce) {
+  const salt = fromBase64(nonce).subarray(0, 8);
+  const digest = hmac(registrar, `quorumglass/v4/first-weights\n${toHex(salt)}\n${list.map(({ weight = 1 }) => `${weight}\n`).join("")}`);
+  return toBase64(concat(salt, digest.subarray(0, 8)));
+}
 
 /** The contests of an election share one. @type {(spec: {rollRevision?: number | string, closesMs: number | string}) => string} */
 const launchOf = ({ rollRevision = 0, closesMs }) => `${rollRevision} ${closesMs}`;
@@ -83,6 +96,7 @@ export class Stakes {
         return { rose: hasMissed || listed.most[i] > (listed.first[i] ?? 0), before: after, after, cast: Math.max(castBy(i), link > after ? link : 0) };
       })).twice;
       if (place === undefined) continue;
+      if (!hasRisen({ ...listed, isLate: false }) && !isReplacedElsewhere(view, poll) && (await view.wasLaunchedWith(poll, list))) continue; // so it gives nobody more
       const which = castBy(place) > weights[place] ? "they have voted with; wait for its close" : "their link may still have; replace that first, and issue the new one afterwards";
       throw new RangeError(`poll ${id} is open, and weight could vote twice in it: others may have gained some, and the member at place ${place} has lost weight that ${which}`);
     }

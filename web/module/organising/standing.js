@@ -9,18 +9,18 @@ import { withProxy } from "../proxies.js";
 import { meetsLimits } from "../records.js";
 import { Refusal } from "../refusal.js";
 import { Admitted } from "./admitted.js";
-import { defaultLatestClose } from "./closing.js";
+import { defaultLatestClose, endsProxiesWithin } from "./closing.js";
 import { admittedBy, cellIn, contestPlans, inContest, newElectionNonce, openJournal, payForContests } from "./contests.js";
-import { each, findElection, guardOfMove, openingOf } from "./election.js";
+import { detailsOf, each, findElection, guardOfMove, openingOf } from "./election.js";
 import { createInLine } from "./line.js";
 import { placesOf } from "./members.js";
-import { endsProxiesWithin } from "./closing.js";
 import { endedOf, signPaper } from "./paper.js";
 import { awaitSeals } from "./progress.js";
 import { withdrawn } from "./rollbook.js";
 import { fits, minBallotsOf, standingSpareOf } from "./room.js";
 import { checkOnceEach, countsIn, isMember, missedEveryClose, notAMember, rollsAtClose } from "./sender.js";
 import { lastCount } from "./sizes.js";
+import { nonceWith } from "./stakes.js";
 import { checkCrowds, hasWeights, linksOf, sizeOf } from "./voters.js";
 import { weightsCast, weightsSpent } from "./weights.js";
 
@@ -140,6 +140,10 @@ export class StandingRoll {
       roll, numberOf: (place) => this.numberOf(place), hasLeft: (serial) => roll.generations.get(serial) === withdrawn, own: book.ownLinks,
       castIn: ({ id }) => weightsCast(writer, id, options),
       spentIn: async ({ spec }) => (spec.electorate ? (spent ??= weightsSpent(writer, contestsAmong(open), options)) : new Map()),
+      wasLaunchedWith: async ({ spec }, list) => {
+        const nonce = (await detailsOf(writer, { requested: { spec } }, options)).election?.nonce;
+        return nonce !== undefined && nonce === nonceWith(this.#desk.registrar, list, nonce);
+      },
     };
   }
 
@@ -350,6 +354,7 @@ export class StandingRoll {
     if (typeof save !== "function") throw new TypeError("an election takes many payments, so it needs a function that will save them: see Launching");
     const { book, writer, quote, sign, submit } = this.#desk;
     const journal = openJournal(saved);
+    if (!saved) journal.nonce = nonceWith(this.#desk.registrar, plan.voters ?? [], journal.nonce);
     return book.following(async (roll) => {
       const { digest, plans } = contestPlans(plan, this.#members(roll, plan.voters), roll.breakdowns, journal.nonce);
       if (Object.keys(journal.requests).length === 0) await this.#checkWhole(roll, plans, options);
