@@ -801,6 +801,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Nodes could outgrow the memory that their units allow](nodes-outgrow-their-units.md)
 - [A vote got the receipt of a motion that had ended](old-receipt-for-a-new-motion.md)
 - [The module closed only some of an election's contests](module-closed-half-an-election.md)
+- [The module took an election from an old list](module-took-an-old-election.md)
 
 ## Reviews of the fixes
 

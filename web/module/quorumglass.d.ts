@@ -144,7 +144,8 @@ export interface Network {
   presentation(id: number, options?: Retrying): Promise<Presentation>;
   /**
    * Finds the one open election of a pass's roll, or that which a poll is part of. The reason is NotFound if there is
-   * none, or several. A contest that one gateway lacks is sought at another.
+   * none, or several. A contest that one gateway lacks is sought at another. If no poll is named, this Network uploads
+   * no ballot for it until two gateways have been asked, and refuses each as NotFound if they show another election.
    */
   election(pass: string, options?: Retrying & { poll?: number }): Promise<Election>;
   programme(pass: string): Programme;

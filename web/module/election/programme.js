@@ -8,6 +8,7 @@ import { itemOf } from "../net/agenda.js";
 import { pause, within } from "../net/gateways.js";
 import { Refusal } from "../refusal.js";
 import { digestOf, Election, isContest } from "./election.js";
+import { freshListFrom } from "./guesses.js";
 import { withOutlived } from "./outlived.js";
 import { listedAs, pollsTitled } from "./search.js";
 
@@ -22,6 +23,8 @@ import { listedAs, pollsTitled } from "./search.js";
  * @property {(id: number, options?: Retrying) => Promise<any>} detailsOf
  * @property {(id: number) => boolean} isOutlived says, by this device's clock, that a fetched poll's retention has ended
  * @property {<T>(ask: (call: Call) => Promise<T>, options?: Retrying) => Promise<T>} read
+ * @property {<T>(ask: (call: Call) => Promise<T>, options?: Retrying) => Promise<T[]>} hearTwo
+ * @property {import("./guesses.js").Guesses} guesses
  *
  * @typedef {{election: Election, message: Message, beside: number, place: number, searches?: number, soughtMs?: number, firstSearch?: Promise<unknown>}} Held has the number and the place of one of its polls.
  *
@@ -132,9 +135,11 @@ export class Programme {
    */
   async election({ poll, ...options } = {}) {
     FOR_PROGRAMS: {
-      const held = await (poll === undefined ? this.#source.read((call) => this.#openAt(call, options), options) : this.#withPoll(poll, options));
+      const held = await (poll === undefined ? this.#guess(options) : this.#withPoll(poll, options));
       // A poll that is refused does not exist, or is another year's, whose details are gone.
       await this.#search(held, (id) => this.#prove(id, options).catch(() => options.signal?.throwIfAborted()), options);
+      const polls = held.election.contests.flatMap((contest) => contest.poll?.id ?? []);
+      this.#source.guesses.note(polls, this.#voter.serial, poll === undefined ? (signal) => this.#lookForRivals(held, signal) : undefined);
       return held.election;
     }
   }
@@ -150,13 +155,47 @@ export class Programme {
     }
   }
 
-  /** @type {(call: Call, options: Retrying) => Promise<Held>} */
-  async #openAt(call, options) {
+  /** Goes by an old list only if no gateway has a fresh one, as in an outage. @type {(options: Retrying) => Promise<Held>} */
+  async #guess(options) {
     FOR_PROGRAMS: {
-      const items = await this.#listAt(call);
+      /** @type {AgendaItem[] | undefined} */
+      let old;
+      let proving = 0;
+      const haveOld = new AbortController();
+      const ask = async (/** @type {Call} */ call) => {
+        const items = await freshListFrom(call, this.#voter.poll, (listed) => (old = listed));
+        proving++;
+        return this.#onlyOf(await this.#openIn(items, options).finally(() => proving--));
+      };
+      const onRetry = (/** @type {Refusal} */ why) => (old && proving === 0 ? haveOld.abort() : options.onRetry?.(why));
+      const fresh = this.#source.read(ask, { ...options, signal: AbortSignal.any([haveOld.signal, options.signal ?? haveOld.signal]), onRetry });
+      return fresh.catch(async (error) => (old && haveOld.signal.aborted ? this.#onlyOf(await this.#openIn(old, options)) : Promise.reject(error)));
+    }
+  }
+
+  /** @type {(guessed: Held, signal?: AbortSignal) => Promise<boolean>} */
+  async #lookForRivals(guessed, signal) {
+    FOR_PROGRAMS: {
+      const lists = await this.#source.hearTwo((call) => freshListFrom(call, this.#voter.poll), { signal });
+      // A liar could list a poll that does not exist.
+      const each = await Promise.all(lists.map((items) => once((options) => this.#openIn(items, options), signal).catch(() => undefined)));
+      this.#onlyOf([...new Set([guessed, ...each.flatMap((open) => open ?? [])])]);
+      return each.some(Boolean);
+    }
+  }
+
+  /** @type {(items: AgendaItem[], options: Retrying) => Promise<Held[]>} */
+  async #openIn(items, options) {
+    FOR_PROGRAMS: {
       const isOpen = (/** @type {AgendaItem} */ { stage }) => stage !== "Decrypting" && !hasEnded({ stage });
       await this.#fetchEach(items.filter(isOpen), items, (id) => this.#prove(id, options));
-      const open = [...this.#elections.values()].filter(({ election, beside }) => election.contests.length > 0 && isOpen(entryOf(election, items) ?? /** @type {Known} */ (this.#known.get(beside)).poll));
+      return [...this.#elections.values()].filter(({ election, beside }) => election.contests.length > 0 && isOpen(entryOf(election, items) ?? /** @type {Known} */ (this.#known.get(beside)).poll));
+    }
+  }
+
+  /** @type {(open: Held[]) => Held} */
+  #onlyOf(open) {
+    FOR_PROGRAMS: {
       if (open.length === 1) return open[0];
       const choices = open.map(({ election, beside }) => `${beside} for "${election.title}"`).join(", or ");
       throw new Refusal("NotFound", open.length === 0 ? `roll ${this.#voter.poll} has no open election for this member` : `several elections are open, so name a poll: ${choices}`);

@@ -24,9 +24,9 @@ export function unseal(sealed) {
   return { ballot: rest.slice(0, -termsSize), unproved: rest.slice(-termsSize) };
 }
 
-/** @type {(sealed: ReturnType<typeof unseal>, way: () => [Route, Network], provedTerms: (signal: AbortSignal) => Promise<Uint8Array | undefined>, options?: Options) => ReturnType<typeof deliver>} */
-export async function deliverOnceProved({ ballot, unproved }, way, provedTerms, options = {}) {
-  if (!unproved) return deliver(ballot, ...way(), options);
+/** It waits likewise for confirm, which comes with a ballot whose poll was guessed. @type {(sealed: ReturnType<typeof unseal>, way: () => [Route, Network], provedTerms: (signal: AbortSignal) => Promise<Uint8Array | undefined>, options?: Options, confirm?: (signal?: AbortSignal) => Promise<void>) => ReturnType<typeof deliver>} */
+export async function deliverOnceProved({ ballot, unproved }, way, provedTerms, options = {}, confirm) {
+  if (!unproved && !confirm) return deliver(ballot, ...way(), options);
 
   let tickets = options.tickets;
   const onTickets = (/** @type {string[]} */ all) => {
@@ -35,9 +35,12 @@ export async function deliverOnceProved({ ballot, unproved }, way, provedTerms, 
   };
   const holding = new AbortController();
   const signal = options.signal ? AbortSignal.any([options.signal, holding.signal]) : holding.signal;
-  const proved = provedTerms(signal).then((terms) => {
+  const proved = unproved && provedTerms(signal).then((terms) => {
     if (!terms || !equal(terms, unproved)) throw new Refusal("BadProof", "the ballot was not sent, since it is for a key that the present keepers do not prove");
   });
-  const receipt = await Promise.race([proved, deliver(ballot, ...way(), { ...options, signal, onTickets }, true)]).finally(() => holding.abort());
+  const confirmed = confirm?.(signal);
+  // A stub can fetch an old receipt from a poll that the voter did not mean.
+  const early = deliver(ballot, ...way(), { ...options, signal, onTickets }, true).then(async (receipt) => (await confirmed, receipt));
+  const receipt = await Promise.race([Promise.all([proved, confirmed]).then(() => undefined), early]).finally(() => holding.abort());
   return receipt || deliver(ballot, ...way(), { ...options, tickets });
 }

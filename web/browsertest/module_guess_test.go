@@ -1,0 +1,46 @@
+package browsertest
+
+import (
+	"fmt"
+	"testing"
+)
+
+// The module's first gateway gives a list from before a by-election, as one that is cut off or lies would.
+func TestTheModuleCastsNothingInAnElectionThatAnOldListMadeItGuess(t *testing.T) {
+	inBrowser(t)
+	n := startNetwork(t, "toy", 3, 2)
+	n.organise(t, n.gateway, false, fmt.Sprintf(moduleVoters, n.Genesis.ID())+`
+		const voters = Array.from({ length: 8 }, () => ({}));
+		const roll = await organiser.roll(await organiser.createRoll({ voters }));
+		const launch = (title) => roll.createElection({ ...shared, title, voters, contests: [{ title: title + " chair", questions: [{ options: ["Ada", "Bram"], seats: 1 }] }] }, { save() {} });
+		const { polls: [board] } = await launch("Board");
+
+		const sound = fetch;
+		let answerFor = () => undefined, earlier;
+		globalThis.fetch = async (url, options) => {
+			if (!url.includes("GetAgenda")) return sound(url, options);
+			const [given, response] = [await answerFor(url), await sound(url, options)];
+			earlier ??= await response.clone().json();
+			return given ? Response.json(given) : response;
+		};
+		const vote = async (place, options) => {
+			const election = await network.election(roll.issue(place, {}).pass, options);
+			const [{ receipt, refusal }] = await network.castAll((await election.makeBallots([[[0]]])).map((ballot) => ballot.seal()));
+			return receipt ? receipt.poll : Promise.reject(refusal);
+		};
+		assert.equal(await vote(0), board);
+		await launch("By-election");
+
+		const several = /several elections are open/;
+		answerFor = (url) => url.startsWith(given) && { ...earlier, old: true };
+		await assert.rejects(vote(1), several, "at a gateway that is cut off");
+		answerFor = (url) => url.startsWith(given) && earlier;
+		await assert.rejects(vote(2), several, "at a liar");
+		await assert.rejects(vote(0), several, "for one who has voted in the first");
+		const outageEnds = Date.now() + 3000;
+		answerFor = () => Date.now() < outageEnds && { ...earlier, old: true };
+		await assert.rejects(vote(3), several, "in an outage");
+
+		answerFor = () => undefined;
+		for (const place of [1, 2, 3]) assert.equal(await vote(place, { poll: board }), board, "nothing was cast before");`)
+}
