@@ -14,6 +14,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
 - [Bugs of version 4.0 that have had no attempt, and have no test](no-attempt-yet.md)
 - [With most of the stake dead, no poll is sold for three days](dead-stake-stops-new-polls.md)
+- [A true refusal was once called unproved beside a dead gateway](true-refusal-called-unproved.md)
 - [A backlog near a close starves its own ballots](backlog-near-a-close.md)
 - [A crowd of changes from new devices collapsed](changes-from-new-devices-collapse.md)
 - [One poll's opening rush shut out others' voters, with no warning](opening-rush-left-no-warning.md)
