@@ -12,6 +12,6 @@
 
 **Leads.**
 
-- Details from memory are still charged to the rate for downloads, and a refusal for that is not noted. A crowd at one address, with large pictures, might be late unwarned.
+- Details from memory are still charged to the rate for downloads, and a refusal for that is not noted. A crowd at one address, with large pictures, might be late unwarned. [It was, and that is mended](pictures-ran-into-the-rate.md).
 - If every gateway is of 4.0 and the ledger is out, a member whose other contest was cancelled has the last one taken for a lone poll. The confirmation then counts the cancelled one, and refuses.
 - A gateway that has seen a poll requested, and has no copy of it when the ledger goes, holds up every vote on that roll that names no poll. The result warns.

@@ -234,13 +234,13 @@ func Evicted(ctx context.Context) <-chan struct{} {
 
 // Meter is for a request with no rate that turns out to need one: it is charged that of
 // another allowance. It must be called on the handler's goroutine, before [Reserve].
-func Meter(ctx context.Context, as *Allowance) error {
+func Meter(ctx context.Context, as *Allowance, deposit int) error {
 	t := ticketOf(ctx)
 	if t == nil {
 		return nil
 	}
-	t.rate = as.Rate
-	return t.take(PerRequest)
+	t.rate, t.waste = as.Rate, as.Waste
+	return t.admit(deposit)
 }
 
 // Promote moves ctx's request to a budget of those that have proved their right to wait,

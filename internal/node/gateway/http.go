@@ -43,8 +43,11 @@ func (g *gateway) handler(serving context.Context) http.Handler {
 	ledger := limit.Decoded(service)
 	call(root, limit.Route{Serve: ledger})
 	for _, procedure := range rpc.BulkyProcedures {
-		download(procedure, limit.Route{Deposit: limit.Bulky, Serve: ledger})
+		if procedure != apiconnect.LedgerServiceGetBlobsProcedure {
+			download(procedure, limit.Route{Deposit: limit.Bulky, Serve: ledger})
+		}
 	}
+	from(l.blobs)(apiconnect.LedgerServiceGetBlobsProcedure, limit.Route{Serve: ledger})
 	from(l.polls)(apiconnect.LedgerServiceGetJobProcedure, limit.Route{Serve: ledger})
 	call(apiconnect.LedgerServiceSubmitProcedure, limit.Route{MaxBody: maxWrite, Serve: ledger})
 	mux.Handle(apiconnect.LedgerServiceWatchJobsProcedure, l.crossOrigin(l.watches, limit.Route{MaxBody: maxQuestion, Memory: perWatch, Serve: ledger}))

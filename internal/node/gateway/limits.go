@@ -44,6 +44,8 @@ type limits struct {
 	// These two are calls, and share their memory. Downloads have a rate of their own, so
 	// that whoever is over their share of it can still ask and write. Polls have none.
 	downloads, polls *limit.Allowance
+	// blobs are downloads with no rate, until one turns out not to be the details of a poll that is kept.
+	blobs *limit.Allowance
 	// shares are downloads that wait, and so have memory of their own.
 	shares *limit.Allowance
 	// inLine holds the requests of voters whose passes have been checked.
@@ -82,6 +84,7 @@ func newLimits(config Config) *limits {
 
 		lobby: whole(8192), public: whole(8192), voters: whole(16384),
 	}
+	l.blobs = &limit.Allowance{Name: l.downloads.Name, Memory: forCalls, Queue: queue, Lane: l.downloads.Lane}
 	l.shares = &limit.Allowance{Name: "waits for polls' shares", Memory: whole(callMemory / 2), Rate: l.downloads.Rate, Waste: l.downloads.Waste, Queue: queue}
 	l.input.Proxied = config.ClientHeader != ""
 	return l
@@ -105,7 +108,7 @@ func (l *limits) listen(inner net.Listener, isTLS bool, isMoot func(stub []byte)
 }
 
 func (l *limits) refused() float64 {
-	return float64(l.uploads.Refused() + l.stubs.Refused() + l.knocks.Refused() + l.pages.Refused() + l.calls.Refused() + l.downloads.Refused() + l.polls.Refused() + l.watches.Refused() + l.agendas.Refused() + l.shares.Refused())
+	return float64(l.uploads.Refused() + l.stubs.Refused() + l.knocks.Refused() + l.pages.Refused() + l.calls.Refused() + l.downloads.Refused() + l.blobs.Refused() + l.polls.Refused() + l.watches.Refused() + l.agendas.Refused() + l.shares.Refused())
 }
 
 // charge serves a route from an allowance.

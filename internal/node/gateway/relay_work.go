@@ -21,12 +21,15 @@ const (
 	stride = 64 << 10
 )
 
-// GetBlobs gives a poll's details from memory if it can, so that a voter needs neither the ledger nor a turn.
+// GetBlobs gives a poll's details from memory if it can, so that a voter needs neither the ledger nor a turn. Like the poll itself, they have no rate.
 func (r relay) GetBlobs(ctx context.Context, request *api.GetBlobsRequest) (*api.GetBlobsResponse, error) {
 	if len(request.Hashes) == 1 {
 		if details := r.path.Details(request.Hashes[0]); details != nil {
 			return &api.GetBlobsResponse{Blobs: [][]byte{details}}, nil
 		}
+	}
+	if err := limit.Meter(ctx, r.limits.downloads, limit.Bulky); err != nil {
+		return nil, err
 	}
 	read := func(ctx context.Context, _ *api.Job, shard *boxclient.Shard) (*api.GetBlobsResponse, error) {
 		blobs, err := shard.Blobs(ctx, request.Job, request.Hashes)
