@@ -8,6 +8,8 @@ A gateway clears no poll while bytes from before its close wait to be parsed, fo
 
 Not waiting for such a connection would lose the first voter behind a proxy, with no warning. To read less ahead of it would date that voter late. Their stub cannot be told from the flood until all before it is parsed, so this stays open.
 
+Every connection of HTTP/2 [is now sorted](../stubs-wait-aside.md#on-tls-and-behind-nginx), so a gateway could tell that none of its waiting requests is a voter's. That was weighed, and not built. A stub that came while such a connection waited for its turn would hold no seal, and the stranger need only flood it with false stubs.
+
 ## Ballots that boxes refuse keep others waiting
 
 A store that every box refuses is repeated for W, and kept its part of the gateway's window. In what is now `TestBallotsThatBoxesRefuseKeepNoOtherPollWaiting`, 300 ballots of a poll that had filled the quota made another poll's receipt take 2.9 s.
