@@ -118,6 +118,8 @@ func TestLostPacketsNameNoGateway(t *testing.T) {
 		}
 	}
 	run(t, bubble.Config{Gateways: 3, Gateway: lose}, func(r *rig) {
+		// A probe that takes a second to fail starts the next, so with the nodes stopped they would outlast the test.
+		defer lossy.Store(false)
 		for range 3 {
 			p := r.poll(open)
 			r.cast(0, p.ballot(0)).receipt()
