@@ -24,3 +24,7 @@ A poll's record proves its edition, as before. So a client can demand of a poll 
 | `TestChangesOfTheRollKeepEachContestRight`, `TestAnElectionOfSeveralContests`, and the seeded elections' model | They counted those who were moved out, and now want the true turnout |
 | The expected failure of a link in another group | It wanted the link refused, which no program can do. Its successor wants the second ballot refused |
 | `TestTwoRollsOfOneDraftShareNoHistory` | A draft now makes one roll, so its network is held in edition 5 |
+
+## How it is pinned
+
+[`TestEdition6IsAsItWasRecorded`](../internal/protocol/rules/frozen_test.go) replays the entries of every test of the rules that ends in edition 6, and wants the same refusals, outcomes, leaves and stored state. The recording is data, so a later change to those tests does not move it.

@@ -5,20 +5,26 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 )
+
+func requestOnceMostAreAway(t *testing.T, awayFor time.Duration) (*world, rules.Result) {
+	w := boxedWorld(t, boxedGenesis())
+	w.must(w.away("op1", "op2", "op3"))
+	w.now = w.now.Add(awayFor)
+	w.apply(nil, 0)
+	spec := w.specV3()
+	spec.Committee = 2
+	return w, w.submit(w.request("alice", spec), 0)
+}
 
 // The three are alive, but the replicas that hear them log none of their heartbeats.
 func TestBugHeartbeatsThatAreKeptOutTakeMostOfTheStakeFromTheDraw(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
-	w := boxedWorld(t, boxedGenesis())
-	w.must(w.away("op1", "op2", "op3"))
-	w.now = w.now.Add(72 * time.Hour)
-	w.apply(nil, 0)
-	spec := w.specV3()
-	spec.Committee = 2
-	if sold := w.submit(w.request("alice", spec), 0); sold.Err == nil {
+	w, sold := requestOnceMostAreAway(t, 72*time.Hour)
+	if sold.Err == nil {
 		w.must(draw(sold.Outcome.Job))
 		if job := w.disk.job(sold.Outcome.Job); job.MemberNumber(keyOf("op4")) != 0 && job.MemberNumber(keyOf("op5")) != 0 {
 			t.Error("the two operators that the liars chose are the whole committee")
@@ -31,13 +37,7 @@ func TestBugNoPollIsSoldForDaysOnceMostOfTheStakeHasGone(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
-	w := boxedWorld(t, boxedGenesis())
-	w.must(w.away("op1", "op2", "op3"))
-	w.now = w.now.Add(24 * time.Hour)
-	w.apply(nil, 0)
-	spec := w.specV3()
-	spec.Committee = 2
-	if err := w.submit(w.request("alice", spec), 0).Err; err != nil {
-		t.Error(err)
+	if _, sold := requestOnceMostAreAway(t, 24*time.Hour); sold.Err != nil {
+		t.Error(sold.Err)
 	}
 }
