@@ -17,6 +17,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/memnet"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/node/box"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/load"
 	"github.com/quorumglass/quorumglass/internal/node/operator"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -144,7 +145,12 @@ func TestInARushSparesTakeDeadMembersPlacesAtOnce(t *testing.T) {
 	}
 	t.Parallel()
 	const members, threshold, roundTrip = 8, 4, 20 * time.Millisecond
-	bubble.Run(t, bubble.Config{Replicas: 4, Shards: 1, Operators: members, RoundTrip: roundTrip}, func(t *testing.T, n *bubble.Network) {
+	// A box's places go by the machine's processors. With under five, some of these polls would wait in its line.
+	noLine := func(_ *bubble.Node, c *box.Config) {
+		c.Tunables = box.Defaults()
+		c.Tunables.Decrypting = 64
+	}
+	bubble.Run(t, bubble.Config{Replicas: 4, Shards: 1, Operators: members, RoundTrip: roundTrip, Box: noLine}, func(t *testing.T, n *bubble.Network) {
 		r, closes := &rig{t: t, Network: n}, time.Now().Add(2*time.Minute)
 		var polls [load.RushShares / threshold]*bubble.Poll
 		for i := range polls {
