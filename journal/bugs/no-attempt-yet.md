@@ -5,4 +5,3 @@
 ## At the limits
 
 - 1,500 polls that closed together, with a restarted gateway and a paused ledger, did not recover in two runs of two. A third run, whose observers shared one client, did.
-- An observer prepares 48 polls at a time, so thousands on a dead shard hold up other polls' results.

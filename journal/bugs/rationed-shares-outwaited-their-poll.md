@@ -41,12 +41,18 @@ The last takes a prompt total as proof that silent boxes are not merely late. It
 
 **Tests.** `TestAWithheldShareDoesNotWaitBehindPollsThatAreStuck` and `TestFarMembersThatAreShutOutOfARushSendTheirSharesInTime`.
 
-## Still open
+## Members that reach no box
 
-A member that reaches no box in a rush can still need over 5 s:
+Such a member could still need over 5 s, which version 4.0 did not: at 300 ms, since the first copy took too long; after a copy in vain, which put the next off by 6 to 24 s; and while a replica said that it was swamped.
 
-- At 300 ms, the wait for the total and the first copy take too long. `TestBugVeryFarMembersThatAreShutOutOfARushSendTheirSharesLate` shows that.
-- By reading: after a copy in vain, the next for the same shard waits 6 to 24 s, even if the boxes have gone out of reach since.
-- By reading: while a replica says that it is swamped, truly or not, all pieces share one queue, and withheld ones wait there too.
+**Cause.** Only a copy could tell late boxes from those out of reach, and the promise leaves no time for that.
 
-A replica knows whether a shard is late. If it told members, they would need no first copy. That was not tried.
+**Fix.** Late boxes go on speaking of earlier work. So a piece that no box has takes no turn once its total is 4 s old, and for those 4 s so few boxes have spoken that all may be liars. The same silence ends the longer patience that a member has with the boxes while a replica is swamped.
+
+**Cost.** If boxes stand still for over 4 s in a rush, each share that they have not had is copied. The line bounds those to one round of polls.
+
+**Not built.** A replica's word that a shard is late would need a new field, and a liar could hold shares back with it. Probes ahead of the close would cost each operator a connection to every box.
+
+**Tests.** `TestVeryFarMembersThatAreShutOutOfARushSendTheirSharesInTime`, and `TestASwampedLedgerIsSparedOnlyWhileTheBoxesSpeak` in `operator/seat`. Both are on simulated time.
+
+By reading, pieces that a carrier falsely says are logged still share one queue while a replica says that it is swamped, and so can need over 5 s. That takes a liar.

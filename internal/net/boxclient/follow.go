@@ -90,6 +90,16 @@ func (s *Shard) IsOnlyLate() bool {
 	return at != nil && time.Since(*at) < lately
 }
 
+// Silence returns how long it is since so many boxes have spoken that one of them is honest.
+func (s *Shard) Silence() time.Duration {
+	silences := make([]time.Duration, len(s.boxes))
+	for peer := range silences {
+		silences[peer] = time.Since(s.Health.HeardAt(peer))
+	}
+	slices.Sort(silences)
+	return silences[len(s.boxes)-s.quorum]
+}
+
 // tellers orders the boxes. Any will do for an end, so that is asked of one to which there is a connection.
 func (s *Shard) tellers(request *api.FollowCloseRequest) []int {
 	order := Carriers(request.Job, len(s.boxes))

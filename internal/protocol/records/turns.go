@@ -42,6 +42,10 @@ func WorkingRank(proved, heard *api.Job, member int) int {
 // HintWithin is how soon after a total a replica speaks of it to a member that listens at a box.
 const HintWithin = 1500 * time.Millisecond
 
+// LongestSilence is how long a member bears with boxes that say nothing at all, however busy the network is said
+// to be. It leaves time to go through a replica within the 5 s for which the member must be live.
+const LongestSilence = 4 * time.Second
+
 // ToldByBoxes reports whether a keyed job's members may hear of its total and its end from its shard's boxes in a rush.
 // Its total must be bound to its key, as from version 3. It is a convention, and no rule depends on it.
 func ToldByBoxes(job *api.Job) bool {

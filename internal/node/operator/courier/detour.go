@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
@@ -68,7 +69,7 @@ func (s *sending) awaitRation(ctx context.Context) (report func(worth)) {
 // An overdue piece has waited so long that the turns of those ahead of it might outlast its window.
 func (s *sending) chooseRation(overdue bool) *ration {
 	switch {
-	case overdue && (s.settled.Load() || !s.held.Load()):
+	case overdue && (s.settled.Load() || !s.held.Load()), s.isShutOut():
 		return nil
 	case s.ledger.Pool.Swamped():
 		return s.whileSwamped
@@ -76,6 +77,13 @@ func (s *sending) chooseRation(overdue bool) *ration {
 		return s.rationOf(s.Job.Requested.Shard)
 	}
 	return nil
+}
+
+// isShutOut reports whether the boxes have said nothing, of this piece or any other, for as long as its member can wait.
+// Boxes that are only late go on speaking of earlier work.
+func (s *sending) isShutOut() bool {
+	due := time.UnixMilli(max(s.Job.Drawn.GetTimeMs(), s.Job.Closed.GetTimeMs()))
+	return !s.held.Load() && !s.settled.Load() && min(s.Silence(s.Job), s.ledger.Now().Sub(due)) >= records.LongestSilence
 }
 
 // isWanted is true unless a replica says otherwise. It asks for a later stage, so that

@@ -2,6 +2,8 @@ package courier
 
 import (
 	"context"
+	"math"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/boxclient"
@@ -22,4 +24,13 @@ func (c *Courier) Doubt(job *api.Job) {
 	if shard := c.shardOf(job); shard != nil && !shard.IsOnlyLate() {
 		c.doubt(shard, job)
 	}
+}
+
+// Silence returns how long it is since an honest box of a poll's shard was sure to be in reach.
+func (c *Courier) Silence(job *api.Job) time.Duration {
+	shard, err := c.boxes.Shard(job.Requested.Shard)
+	if err != nil {
+		return math.MaxInt64
+	}
+	return shard.Silence()
 }

@@ -4,6 +4,7 @@ package courier
 // the end of the same queue. If every member then turned to the replicas, their copies would be all that got done.
 // Boxes that are late cannot be told from boxes that are out of reach, except by trying. So one detour goes first.
 // If it was needed the rest follow, or a few of them if the replicas are swamped. One in vain puts the next off.
+// That takes rounds, for which a far member has no time. So boxes that stay silent are taken to be out of reach.
 
 import (
 	"context"

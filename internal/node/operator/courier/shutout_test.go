@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 // shutOutOfARush has members that reach no box. The promise is to members that are live for 5 s.
@@ -25,10 +24,7 @@ func TestFarMembersThatAreShutOutOfARushSendTheirSharesInTime(t *testing.T) {
 	playAt(t, 1, 200*time.Millisecond, (*rig).shutOutOfARush)
 }
 
-func TestBugVeryFarMembersThatAreShutOutOfARushSendTheirSharesLate(t *testing.T) {
+func TestVeryFarMembersThatAreShutOutOfARushSendTheirSharesInTime(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
-		return
-	}
 	playAt(t, 1, 300*time.Millisecond, (*rig).shutOutOfARush)
 }

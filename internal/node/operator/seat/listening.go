@@ -38,6 +38,8 @@ type ear struct {
 	// dueAt is when the proof of what the replica has said is due, or the last doubt was raised.
 	dueAt  time.Time
 	doubts int
+	// totalAt is when the replica says that the total was logged, or zero.
+	totalAt time.Time
 }
 
 // noteHint settles when a proof is due. A later hint can only bring that forward.
@@ -51,6 +53,7 @@ func (s *Seat) noteHint(news News) {
 		if s.isSpare() {
 			wait = longestSpareWait - spareListensAhead
 		}
+		e.totalAt = news.TotalAt
 		due = s.now.Add(min(max(news.TotalAt.Add(wait).Sub(s.now), 0), wait))
 	}
 	if e.dueAt.IsZero() || due.Before(e.dueAt) {
@@ -132,7 +135,7 @@ func (s *Seat) awaitsBoxes() bool {
 		return !s.reached(e.dueAt)
 	}
 	patience := min(s.scaled(boxPatience), longestBoxPatience)
-	if s.heard.GetStage().Final() || s.swamped() {
+	if s.heard.GetStage().Final() || (s.swamped() && !s.isShutOut()) {
 		patience = max(patience, endPatience)
 	}
 	// Each step has its time in full, even if this machine was too busy to take it when it was due.
@@ -145,4 +148,10 @@ func (s *Seat) awaitsBoxes() bool {
 		s.reached(e.dueAt.Add(patience))
 	}
 	return e.doubts < patiences
+}
+
+// isShutOut reports whether the boxes have said nothing, of this poll or any other, for as long as its member can wait.
+func (s *Seat) isShutOut() bool {
+	at := s.ear.totalAt
+	return s.config.Silence != nil && !at.IsZero() && s.reached(at.Add(records.LongestSilence)) && s.config.Silence(s.proved) >= records.LongestSilence
 }
