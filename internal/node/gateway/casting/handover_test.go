@@ -13,7 +13,11 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/node/ledger"
 )
+
+// tokenless has the replicas restart as after a crash, so that a handover's pause lasts for as long as one of them is silent.
+var tokenless = bubble.Config{Replica: func(_ *bubble.Node, cfg *ledger.Config) { cfg.Token = nil }}
 
 // voteInAPause has a new voter come 5 s before a close that falls between a handover and its era's first checkpoint.
 func voteInAPause(r *rig, knowsOfEra bool, vote func(context.Context, *voting.Client, *poll) error) (*api.Sealed, error) {
@@ -56,7 +60,7 @@ func voteStrictly(ctx context.Context, c *voting.Client, p *poll) error {
 }
 
 func TestAVoterWhoComesInAHandoversPauseIsCounted(t *testing.T) {
-	run(t, bubble.Config{}, func(r *rig) {
+	run(t, tokenless, func(r *rig) {
 		if sealed, err := voteInAPause(r, false, voteStrictly); err != nil || sealed.GetTurnout().GetBallots() != 2 {
 			r.t.Errorf("the seal has %v, and the voter got %v", sealed.GetTurnout(), err)
 		}
@@ -64,7 +68,7 @@ func TestAVoterWhoComesInAHandoversPauseIsCounted(t *testing.T) {
 }
 
 func TestAVoterWhoRefusesTheLastErasCopyIsNotLostUnwarned(t *testing.T) {
-	run(t, bubble.Config{}, func(r *rig) {
+	run(t, tokenless, func(r *rig) {
 		if sealed, err := voteInAPause(r, true, voteStrictly); err != nil && len(sealed.GetTroubles()) == 0 {
 			r.t.Errorf("the seal is clean, and the voter got %v", err)
 		}
@@ -72,7 +76,7 @@ func TestAVoterWhoRefusesTheLastErasCopyIsNotLostUnwarned(t *testing.T) {
 }
 
 func TestAVoterWhoKnowsOfAHandoverIsCountedInItsPause(t *testing.T) {
-	run(t, bubble.Config{}, func(r *rig) {
+	run(t, tokenless, func(r *rig) {
 		_, err := voteInAPause(r, true, func(ctx context.Context, c *voting.Client, p *poll) error {
 			opened := must(c.OpenFor(ctx, p.pass(0)))
 			if !opened.IsProvisional {
@@ -88,7 +92,7 @@ func TestAVoterWhoKnowsOfAHandoverIsCountedInItsPause(t *testing.T) {
 }
 
 func TestAStandingLinkGetsItsTicketInAHandoversPause(t *testing.T) {
-	run(t, bubble.Config{}, func(r *rig) {
+	run(t, tokenless, func(r *rig) {
 		h := r.PrepareHandover(3)
 		p := r.motion(r.standingRoll(), 18*time.Second)
 		if _, err := p.voteInThePauseOf(h, true, func(_ context.Context, c *voting.Client, p *poll) error { return p.voteByLink(c.Client) }); err != nil {
@@ -110,7 +114,7 @@ func (u *uploadCounter) RoundTrip(request *http.Request) (*http.Response, error)
 }
 
 func TestABallotOfThePauseIsNotUploadedUnlessThePresentEraProvesItsKey(t *testing.T) {
-	run(t, bubble.Config{}, func(r *rig) {
+	run(t, tokenless, func(r *rig) {
 		link := new(uploadCounter)
 		_, err := voteInAPause(r, true, func(ctx context.Context, c *voting.Client, p *poll) error {
 			link.RoundTripper, c.HTTP().Transport = c.HTTP().Transport, link
