@@ -50,6 +50,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A voter whose ticket is slow to come can be lost with its gateway](slow-ticket.md)
 - [A replica that restarts while another is down may wait for it](restart-while-another-is-down.md)
 - [A dead gateway keeps the ledger closed for a minute beside an empty disk](dead-gateway-keeps-the-ledger-closed.md)
+- [A handover held receipts up for over 2 s (open for far keepers)](handover-paused-too-long.md)
 - [A second fault stops the ledger while a replica applies its backlog](second-fault-in-a-backlog.md)
 - [A liar and a replica that is down keep a restarted gateway from learning the time](liar-hides-the-time.md)
 - [A lone replica that outlives every gateway and member blames nobody](lone-replica-outlives-everybody.md)

@@ -3,6 +3,8 @@ package handover_test
 import (
 	"context"
 	"fmt"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,7 +15,10 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+	"github.com/quorumglass/quorumglass/internal/net/erawatch"
 	"github.com/quorumglass/quorumglass/internal/node/ledger"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/home"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
@@ -98,4 +103,44 @@ func TestAReplicaThatMissedTheRecordAsksAsItStarts(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Gateways and boxes must enter the era while the replicas restart, or receipts wait for one after the other.
+func TestTheLogsFollowersHaveTheRecordBeforeTheReplicasRestart(t *testing.T) {
+	t.Parallel()
+	bubble.Run(t, threeOfFour(0), func(t *testing.T, n *bubble.Network) {
+		h, old := n.PrepareHandover(4), slices.Clone(n.Replicas)
+		hasRecord := func(node *bubble.Node) bool { return home.Exists(filepath.Join(node.KeysDir, erawatch.FileName)) }
+		var watching sync.WaitGroup
+		defer watching.Wait()
+		watching.Go(func() {
+			for !slices.ContainsFunc(old, hasRecord) && !t.Failed() {
+				time.Sleep(10 * time.Millisecond)
+			}
+			time.Sleep(100 * time.Millisecond) // for a record that is on its way
+			for _, node := range n.Gateways {
+				if !hasRecord(node) {
+					t.Errorf("%s has yet to hear of the era", node.Name)
+				}
+			}
+		})
+		h.Begin()
+	})
+}
+
+// P54 says a second or two. A handover takes some twenty round trips, one after another.
+func TestBugAHandoverOfFarKeepersHoldsReceiptsForOverTwoSeconds(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	config := threeOfFour(1)
+	config.RoundTrip = 200 * time.Millisecond
+	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
+		open, h := openPoll(t, n, time.Minute), n.PrepareHandover(4)
+		awaitLevel(n, h, h.From)
+		usual := open.during(func() {})
+		if pause := open.during(h.Begin) - usual; pause > 2*time.Second {
+			t.Errorf("a voter waited %v longer than usual", pause)
+		}
+	})
 }

@@ -24,6 +24,8 @@ type Replica interface {
 	Barrier(context.Context) error
 	// Unfit returns a refusal if the replica must answer no client.
 	Unfit() error
+	// HandsOver reports whether it is sound, but has applied the charter of the next era, and so is unfit.
+	HandsOver() bool
 	// Now is its estimate of ledger time.
 	Now() time.Time
 	// SignInForce gives its word that the settings of a number are the latest.

@@ -23,14 +23,20 @@ func fullWhile(full *atomic.Bool) vfs.FS {
 	}))
 }
 
-func TestAStartOnAFullDiskWaitsForRoom(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 1)
+// stoppedOnAFullDisk returns a lone replica that has written, and whose disk is full until that is unset.
+func stoppedOnAFullDisk(t *testing.T) (*cluster, *atomic.Bool) {
+	c, full := newCluster(t, 1), new(atomic.Bool)
 	c.write(0, 3, 100)
 	c.stop(0)
-	var full atomic.Bool
 	full.Store(true)
-	c.configs[0].FS, c.configs[0].LacksRoom = fullWhile(&full), func() { full.Store(false) }
+	c.configs[0].FS = fullWhile(full)
+	return c, full
+}
+
+func TestAStartOnAFullDiskWaitsForRoom(t *testing.T) {
+	t.Parallel()
+	c, full := stoppedOnAFullDisk(t)
+	c.configs[0].LacksRoom = func() { full.Store(false) }
 	c.start(0)
 	if full.Load() {
 		t.Fatal("it did not say that it lacks room")
@@ -41,14 +47,10 @@ func TestAStartOnAFullDiskWaitsForRoom(t *testing.T) {
 
 func TestAStartThatWaitsForRoomCanBeStopped(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1)
-	c.write(0, 3, 100)
-	c.stop(0)
-	var full atomic.Bool
-	full.Store(true)
+	c, _ := stoppedOnAFullDisk(t)
 	ctx, stop := context.WithCancel(t.Context())
 	cfg := c.configs[0]
-	cfg.FS, cfg.LacksRoom, cfg.Application = fullWhile(&full), sync.OnceFunc(stop), new(notebook)
+	cfg.LacksRoom, cfg.Application = sync.OnceFunc(stop), new(notebook)
 	if _, err := Open(ctx, cfg); !IsFull(err) || ctx.Err() == nil {
 		t.Errorf("Open returned %v, and was stopped by %v", err, ctx.Err())
 	}
@@ -71,12 +73,7 @@ func TestBugAReplicaThatStartsOnAFullDiskGivesNoResults(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
-	c := newCluster(t, 1)
-	c.write(0, 3, 100)
-	c.stop(0)
-	var full atomic.Bool
-	full.Store(true)
-	c.configs[0].FS = fullWhile(&full)
+	c, full := stoppedOnAFullDisk(t)
 	c.configs[0].LacksRoom = func() {
 		t.Error("it waits for room before it can read")
 		full.Store(false)
