@@ -86,7 +86,8 @@ Each cell is one run, with the gateways on one core of a very crowded machine. I
 **A mistake.** At first TLS got worse: 362 and 462 a second, and 80 where each voter had their own connections. A stub has no date in the other line, and that lack was taken for the time of the handshake. So gateways seemed swamped.
 Before that was found, the pace of pauses was blamed, and made to count the voters whose stubs were dropped, and the time that new voters took. With the mistake mended, those gave 758 and 788 a second, against 1,032 and 876 without. They were taken out.
 
-**What is left.** HTTP/1.1 over the gateway's own TLS is read in order, since its turns are taken beneath the TLS. Beyond their three quarters, nginx's stubs are turned away with no date, and results warn.
+**What is left.** A ramp on the same cores reached 1,615 a second, and a ballot took 0.7 ms. So a crowd at a close still keeps only 50 to 65% of the best rate, since each voter has over two stubs served.
+HTTP/1.1 over the gateway's own TLS is read in order, since its turns are taken beneath the TLS. Beyond their three quarters, nginx's stubs are turned away with no date, and results warn.
 A crowd with its own connections that needs more handshakes than there is time for before its close is still too late, with a warning.
 
 ## What else gateways did to `nation`
