@@ -12,7 +12,7 @@
 | An edited invitation went in English to every language | The organiser's words rightly outrank ours, and only the editor said so | The question before each sending names those languages |
 | A question was removed with no undo, or lost its condition with its kind | Nothing asked or said so | The first asks, and the second says so |
 | A pick of five seats launched as "Choose one" | [Seats do not set the picks](seats-changed-the-picks.md) | The launch warns |
-| Moving a member wanted "South \| Rail" as text, and replaced the link though nothing changed. A newcomer got the first region | Two copies of the fields | One has a list for each column, and chooses for nobody |
+| Moving a member wanted "South \| Rail" as text, and replaced the link though nothing changed. A newcomer got the first region, and a member with none was shown it | Two copies of the fields | One has a list for each column, and chooses for nobody |
 | The room's screen missed a motion that closed by itself | Only the chair's acts were news | So is that result, and the chair can put any motion up |
 
 **Cost.** What is typed in a form, but for passwords, stays in the tab's session storage. What is typed in a dialog goes with it, as before.

@@ -351,6 +351,9 @@ func (o *office) addVoter(title, email string) {
 	o.click("#add-voter")
 	o.await("dialog[open]", title)
 	o.fill("new-email", email)
+	if evaluate[bool](o.tab, `!!document.getElementById("new-group-0")`) {
+		o.fill("new-group-0", "South bank")
+	}
 	if title != "Add a voter" {
 		o.inspect("console-recall")
 	}

@@ -83,8 +83,9 @@ func (o *office) mailInTwoLanguages(election string) (ann, bo string) {
 	french := o.mailTo(box, "ann@", "")
 	o.browser.incognito(o.t, "").open(o.t, phone, regexp.MustCompile(`http\S+`).FindString(french.Body)).await("html[lang=fr] h1", "")
 
-	o.click("#to-roll", "#tab-invitations")
-	o.await("main:not(:has(#to-roll)) #invite.primary", "")
+	o.click("#to-roll")
+	o.await("#meeting", "") // since the election has such a tab too
+	o.click("#tab-invitations")
 	o.click("#invite.primary", "#confirm")
 	o.await("#sent", "4 of 4 sent")
 	o.click("#tab-voters", "#voter-3", "#replace")

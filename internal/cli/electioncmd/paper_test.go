@@ -154,5 +154,5 @@ func TestPaperDoesNotReviveAContestThatFailed(t *testing.T) {
 	u.Write("count.yaml", filled(u.Read(fmt.Sprintf("paper-%d-count.yaml", id)), 2, 0, 2, "", "", ""))
 	u.Run(fmt.Sprintf("election paper %d count.yaml", id))
 	u.Run(fmt.Sprint("election export ", id))
-	u.Says(fmt.Sprint("election certificate election-", id), "1 online, 2 on paper", "1 online, 0 on paper", "No result: too few voted online", "The audit passed")
+	u.Says(fmt.Sprint("election certificate election-", id), "1 online, 2 on paper", "1 online, 0 on paper", "No result: it was cancelled", "The audit passed")
 }
