@@ -14,6 +14,7 @@ No change was built, since each that was weighed narrows a promise.
 | A rule by which the lobby's wait counts only if some gateway has failed, or has given a voter up | That covers crashes. But a liar could give a ticket, say that it awaits nobody, and so lose a voter whom one honest gateway now saves. It also needs a field in each beat, and an edition |
 | Those from before a close go first | They are the crowd |
 
-A poll in which no turn is left is already sealed without waiting. [Stubs that no longer pass for a backlog of uploads](../stubs-wait-aside.md#on-tls-and-behind-nginx) let such a crowd through sooner.
+A poll in which no turn is left is already sealed without waiting.
+With [stubs sorted on TLS](../stubs-wait-aside.md#on-tls-and-behind-nginx), one more run on a very crowded machine still had ten seals wait 30 s. At least 52 of other polls' 240 voters were too late, with warnings.
 
 **Test.** `TestBugACrowdInTheLobbyHoldsOtherPollsSeals`, which is expected to fail. It contradicts an older test of the hold, as any mend at the gateway alone would.
