@@ -28,6 +28,9 @@ None is given if the roster shrinks or a stayer changes seats, which no command 
 **Still open.** The stayers that are left must be at least half of the new roster. At 2 of 3 one is left, and the newcomer cannot tell it from a replica that is cut off. The ledger then waits until the other is back or barred, and loses nothing.
 The same holds if the dying replica's peers need over 10 s to restart, or on Windows, where a replica cannot restart itself.
 
+**Measured** on real processes at 3 of 4. A stayer, the leader, the newcomer or the leaver was killed or paused once the charter was applied, at the first record, at its restart or at its gate. In 11 such runs the rest were ready 1.2 to 2.5 s later; version 4.0 stayed closed.
+In three more, the paused stayer was replaced, the replacement signed and died, and it woke. Every receipt checked, and each audit passed.
+
 **Cost.** None without a fault.
 
 **Test.** `TestTheLedgerGoesOnIfAReplicaFallsSilentAsAnEraBegins`, `TestTokensLetAnEraBeginWithoutAStayer` and `TestRandomSchedulesFromAHandover`. `TestAPausedMachineThatWakesAfterItsReplacementForksNothing` fails with any one of the three conditions taken out.
