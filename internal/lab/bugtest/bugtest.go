@@ -15,21 +15,26 @@ import (
 // Open marks a test that shows a bug which is not mended, and so is expected to fail.
 // docs/known-issues.md must name the test. Begin it with:
 //
-//	if bugtest.Open(t) {
+//	if bugtest.Open(t, `\d+ voters were lost`) {
 //		return
 //	}
 //
-// Open runs the test in a process of its own, logs what it said, and returns true. It fails t if the
-// bug does not show. Some bugs do not show in every run, so it tries [maxRuns] times before it says so.
+// message is a regular expression for what the bug's own assertion prints when it fails, so that a broken set-up
+// cannot pass for the bug. It must match nothing that the test only logs. If several assertions can show the bug, join them with |.
+//
+// Open runs the test in a process of its own, logs what it said, and returns true. It fails t if the bug does not show.
+// Some bugs do not show in every run, so a test that passes, or fails for another reason, is tried [maxRuns] times.
 // With STRICT=1 in the environment Open returns false, and the test fails like any other.
 //
 // STRICT so lists the open bugs; there is no gain to measure. It is off because CI must pass with them.
 // Turn it on to see one, or to try a fix (journal/bugs/README.md).
-func Open(t *testing.T) bool {
+func Open(t *testing.T, message ...string) bool {
 	t.Helper()
 	if os.Getenv("STRICT") == "1" {
 		return false
 	}
+	shown := regexp.MustCompile(strings.Join(message, "|"))
+	var otherFailure []byte
 	for range maxRuns {
 		output, err := alone(t).CombinedOutput()
 		switch text := string(output); {
@@ -37,6 +42,9 @@ func Open(t *testing.T) bool {
 			t.Errorf("the test did not run: %v\n%s", err, quoted(output))
 		case strings.Contains(text, "panic: test timed out"):
 			t.Errorf("the test hung, which shows no bug:\n%s", quoted(output))
+		case err != nil && !shown.MatchString(text):
+			otherFailure = output
+			continue
 		case err != nil:
 			t.Logf("failed as expected:\n%s", quoted(output))
 		case strings.Contains(text, "--- SKIP: "+t.Name()+" "):
@@ -46,11 +54,15 @@ func Open(t *testing.T) bool {
 		}
 		return true
 	}
+	if otherFailure != nil {
+		t.Errorf("the test failed for another reason: none of %d runs said %#q. The last failure was:\n%s", maxRuns, shown, quoted(otherFailure))
+		return true
+	}
 	t.Errorf("the bug did not show in %d runs. If it is mended, take out bugtest.Open, the Bug in the test's name, and its known issue", maxRuns)
 	return true
 }
 
-// maxRuns is how often an open bug's test may pass before the bug is taken to be mended.
+// maxRuns is how often an open bug's test is run before the bug is taken not to show.
 const maxRuns = 5
 
 // alone returns the command that runs only t, strictly.
