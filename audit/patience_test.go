@@ -131,7 +131,7 @@ func TestPartsThatAreHeldBackShareATimeout(t *testing.T) {
 
 func TestBugReadersOutrunTheirTimeoutWithTooFewSigners(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `with too few signers, [a-z ]+ took \d`) {
 		return
 	}
 	config := bubble.Config{Replicas: 3, Gateways: 2, Genesis: func(g *genesis.Genesis) { g.Signers = 3 }}
@@ -144,7 +144,7 @@ func TestBugReadersOutrunTheirTimeoutWithTooFewSigners(t *testing.T) {
 
 func TestBugHeldBallotsCostAnAuditASecondTimeout(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `hold proofs and ballots back, an (audit|export) took \d`) {
 		return
 	}
 	bubble.Run(t, bubble.Config{Gateways: 2}, func(t *testing.T, n *bubble.Network) {

@@ -45,7 +45,7 @@ func TestNoLinkIsHeavierThanAnOpenPollWasToldOf(t *testing.T) {
 }
 
 func TestBugAProgramThatHasShownNoListGivesAHeavierLink(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `the poll has no room for this link and the others`) {
 		return
 	}
 	inClub(t, func(t *testing.T, c *club) {

@@ -230,7 +230,7 @@ func TestARestartedProgramMovesAMemberOnceAVoterHasLeft(t *testing.T) {
 }
 
 func TestBugARestartedProgramMovesNobodyOnceAVoterHasLeftAndALinkWasReplaced(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `want the reason "", and got InvalidJob: .*weight could vote twice`) {
 		return
 	}
 	inUnion(t, []uint64{60, 10, 10, 10}, func(_ *testing.T, u *union) {
@@ -243,7 +243,7 @@ func TestBugARestartedProgramMovesNobodyOnceAVoterHasLeftAndALinkWasReplaced(t *
 }
 
 func TestBugAProgramKeepsAMembersGroupAfterAnEarlyClose(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `an election that may be open has place 0 in another group`) {
 		return
 	}
 	inUnion(t, make([]uint64, 4), func(t *testing.T, u *union) {

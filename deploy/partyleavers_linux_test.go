@@ -12,7 +12,7 @@ import (
 // Two of a committee of three leave in turn, and each switches its machine off once all the others are level.
 func TestBugAPollFailsOnceTwoOfItsPartiesHaveBeenReplacedAndSwitchedOff(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `error: poll 1 failed: DecryptionTimeout`) {
 		return
 	}
 	parties, _ := foundParties(t, 4, (*party).serve, "North", "South", "West", "Centre", "East", "Far")
@@ -33,7 +33,7 @@ func TestBugAPollFailsOnceTwoOfItsPartiesHaveBeenReplacedAndSwitchedOff(t *testi
 
 func TestBugWithTwoOfSevenPartiesLostNeitherCanBeReplaced(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `has come: 5 of 6\.\s+quorumglass: error: the other parties were not done`) {
 		return
 	}
 	parties, _ := foundParties(t, 7, (*party).serve, "North", "South", "West", "Centre", "East", "Far", "Near", "New")

@@ -22,7 +22,7 @@ func TestARushOnFourCoresLosesNobody(t *testing.T) {
 // This is crush as it was on a host that withheld some of its six cores.
 func TestBugACrushOnFourCoresLosesVoters(t *testing.T) {
 	bugtest.Heavy(t)
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `ballots that were owed a receipt and never acknowledged`) {
 		return
 	}
 	crush, err := os.ReadFile("../../workloads/crush.json")
@@ -41,7 +41,7 @@ func TestBugACrushOnFourCoresLosesVoters(t *testing.T) {
 // It takes three minutes, and four cores. The lab has three of them, and every node shares the last.
 func TestBugAnOpeningRushLosesOtherPollsVoters(t *testing.T) {
 	bugtest.Heavy(t)
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `\d+ voters were lost, of whom \d+ were owed a receipt`) {
 		return
 	}
 	report := filepath.Join(t.TempDir(), "small-opening.json")

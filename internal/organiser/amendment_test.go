@@ -354,7 +354,7 @@ func (o *office) wantListWithoutAReturner(replacements int) {
 	_, err := o.db.TestingOnlyDB().Exec("DELETE FROM history")
 	o.must(errors.Join(err, o.db.Set(front, func(p *Poll) { p.Standing.HistoryFrom = nil })))
 	if voters, err := o.Voters(o.id, "all", ""); err != nil || len(voters) != 2 || voters[1].Name != "Cy Lée" {
-		o.Errorf("%+v, %v", voters, err)
+		o.Errorf("the motion lists %+v, %v", voters, err)
 	}
 }
 
@@ -363,7 +363,7 @@ func TestAMotionDoesNotListOneWhoWasAwayUnderVersion3(t *testing.T) {
 }
 
 func TestBugASpellAwayUnderVersion3PassesForTwoReplacedLinks(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `the motion lists .*Name:Bo\b`) {
 		return
 	}
 	inClub(t, func(o *office, _ *bubble.Network) { o.wantListWithoutAReturner(2) })

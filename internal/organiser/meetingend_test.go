@@ -51,7 +51,7 @@ func TestProxiesAreNotEndedBetweenACloseAndItsSeal(t *testing.T) {
 }
 
 func TestBugANewLinkShowsWhoHoldsAProxy(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `the log renews the proxy of number \d+ together with its holder's link`) {
 		return
 	}
 	inClub(t, func(o *office, n *bubble.Network) {

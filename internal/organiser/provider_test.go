@@ -213,7 +213,7 @@ func warnedOfSlowMail(o *office) {
 }
 
 func TestBugARefreshTokenThatWorksOnceIsLostByACommand(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `run 2: .*invalid_grant`) {
 		return
 	}
 	o, _ := newLoneOffice(t)
@@ -229,7 +229,7 @@ func TestBugARefreshTokenThatWorksOnceIsLostByACommand(t *testing.T) {
 }
 
 func TestBugARefreshTokenThatWorksOnceIsLostWithItsRenewal(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `refused the sign-in.*invalid_grant`) {
 		return
 	}
 	o, _ := newLoneOffice(t)
@@ -245,7 +245,7 @@ func TestBugARefreshTokenThatWorksOnceIsLostWithItsRenewal(t *testing.T) {
 }
 
 func TestBugAServerThatConfirmsNothingGivesSeveralVotersTwoCopies(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `\d+ voters have two copies`) {
 		return
 	}
 	o, _ := newLoneOffice(t)

@@ -146,7 +146,7 @@ func TestWhoVotedIsReadAfterTheRetentionWhileTheLogHasIt(t *testing.T) {
 }
 
 func TestBugAReleaseAfterTheRetentionAndAHandoverMissesTheArchive(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `TooLate: the network has entered another era since this archive was saved`) {
 		return
 	}
 	pastRetentionOn(t, 3, func(o *office, n *bubble.Network, _ *bytes.Buffer) {

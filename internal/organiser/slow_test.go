@@ -22,7 +22,7 @@ func (o ocean) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func TestBugAFarChairWaitsOverFiveSecondsForTheResult(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `: it took \d`) {
 		return
 	}
 	o, _ := newLoneOffice(t)

@@ -162,7 +162,7 @@ func TestAStandingLinkTellsWhatItCanVoteIn(t *testing.T) {
 }
 
 func TestBugADeviceThatReturnsAfterTheReceiptsShowsAReplacedBallot(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `the page calls a ballot counted that was replaced`) {
 		return
 	}
 	inBrowser(t)

@@ -49,7 +49,7 @@ func TestVectorsOfVersion3(t *testing.T) { runNodeTest(t, "vectors-3.test.js") }
 func TestGateways(t *testing.T) { runNodeTest(t, "gateways.test.js") }
 
 func TestBugALoneGatewayThatTricklesHoldsTheSecondVerifier(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `it took [\d.]+ minutes`) {
 		return
 	}
 	runNodeTest(t, "trickler.js")

@@ -17,7 +17,7 @@ import (
 )
 
 func TestBugTurningWidePollsOffWhileOneIsOpenIsCalledUnsettled(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `the verdict is .*it is not known yet.*needs allow-wide-polls`) {
 		return
 	}
 	config := bubble.Config{Genesis: func(g *genesis.Genesis) { g.AllowWidePolls = true }}

@@ -373,7 +373,7 @@ func TestAReferenceOfVersion3PaysForNoSecondRoll(t *testing.T) {
 // A kill between the removal of a saved payment and the exit leaves just what an exit with 0 does. The test cannot aim at
 // those microseconds, so it takes a whole run for the killed one.
 func TestBugAKillInAPaymentsLastInstantPaysTwice(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `it paid twice: .*"balance":200`) {
 		return
 	}
 	s := clitest.New(t)

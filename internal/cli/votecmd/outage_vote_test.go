@@ -135,7 +135,7 @@ func TestTheFirstFolderRefusesAWrongCodeWithNoLedger(t *testing.T) {
 }
 
 func TestBugAnOvertakenChangeThatIsCountedLeavesAWarning(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `the seal says that a voter was given up`) {
 		return
 	}
 	inAssembly(t, func(t *testing.T, a assembly) {

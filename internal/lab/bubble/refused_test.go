@@ -65,7 +65,7 @@ func TestAnEndedLinkChangesNoVote(t *testing.T) {
 }
 
 func TestBugAnEndedLinkChangesAVoteInEdition4(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `got <nil>, and not Revoked`) {
 		return
 	}
 	heldInEditionFour(t, endedLinkChangesNoVote)
@@ -139,7 +139,7 @@ func TestTheWarningOfTheCapOutlivesEveryGateway(t *testing.T) {
 }
 
 func TestBugRestartsLoseTheWarningOfTheCapInEdition4(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `the result has \{CutShort:false .*GivenUp:0 .*OverWeight:0`) {
 		return
 	}
 	heldInEditionFour(t, func(t *testing.T, n *bubble.Network) { warnsOfTheCap(t, n, restartGateways) })

@@ -56,7 +56,7 @@ func relayDealing(t *testing.T, replicas int, takes time.Duration) {
 		hash, size := newDealing(n, false)
 		thinLink(n, n.Gateways[0], size, takes)
 		if _, err := n.NewClient().Blob(n.Context(), hash); err != nil {
-			t.Error(err)
+			t.Errorf("the dealing was not fetched: %v", err)
 		}
 	})
 }
@@ -73,7 +73,7 @@ func TestAGatewayRelaysAProvedReadOverAThinLink(t *testing.T) {
 }
 
 func TestBugAClientLeavesAGatewayThatIsStillFetching(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `the dealing was not fetched: Unavailable: no gateway gave an answer`) {
 		return
 	}
 	relayDealing(t, 1, 40*time.Second)
@@ -199,7 +199,7 @@ func TestALockedPollsDealingCrossesAThinLinkToTheReplicas(t *testing.T) {
 
 // The link has 50 kbit/s, which the ledger's own messages share with the dealing.
 func TestBugADealingOnAVeryThinLinkCostsTheLedgerItsLeader(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `the ledger has taken no dealing`) {
 		return
 	}
 	dealOverThinLink(t, withLargeDealings(2), false, betweenReplicas(80*time.Second))

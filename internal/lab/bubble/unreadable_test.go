@@ -103,7 +103,7 @@ func TestAResultIsGivenWithoutItsProofsOnlyOnRequestWhileItsBoxesAreDown(t *test
 }
 
 func TestBugBoxesThatRestartBesideFullReplicasGiveNoProofs(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `a reader gets no result: .*have its proofs, and are down`) {
 		return
 	}
 	withDisksToFill(t, 1, func(t *testing.T, n *bubble.Network, fill func()) {

@@ -132,7 +132,7 @@ func TestBoxesThatAnswerClearTheGatewaysOfASilentLedger(t *testing.T) {
 }
 
 func TestBugAChangeThatGivesNoNoticeNeedsTheLedger(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `to look their vote up, and change it is owed a receipt, and lost`) {
 		return
 	}
 	story{blows: []blow{{ledgerKilled, -2 * time.Second, 2 * time.Second}}, gateways: 1, direct: true, losesNobody: true, losesNoLookUp: true}.play(t)
@@ -146,7 +146,7 @@ func TestAShortCutOfEveryGatewayWithOneReplicaLeavesAWarning(t *testing.T) {
 }
 
 func TestBugALedgerWhoseMachinesAllFallSilentHasSoundGatewaysNamed(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `the sound gateway \d is blamed`) {
 		return
 	}
 	blameless := ledgerSplit

@@ -8,7 +8,7 @@ import (
 )
 
 func TestBugACutThatOnlyVotersMeetLeavesNoWarning(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `is lost with no warning`) {
 		return
 	}
 	story{blows: []blow{{siteCut, -20 * time.Second, 5 * time.Second}}, gateways: 1, direct: true}.play(t)
@@ -16,7 +16,7 @@ func TestBugACutThatOnlyVotersMeetLeavesNoWarning(t *testing.T) {
 
 // One switch takes away every gateway, and enough replicas to stop the ledger.
 func TestBugAnOutageHidesTheCutOfASiteThatHasEveryGateway(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `is lost with no warning`) {
 		return
 	}
 	uplinkCut := fault{"uplink cut", all, func(s *site) func() {

@@ -9,7 +9,7 @@ import (
 // The only voter has a receipt long before the close, and the poll's last moment is 60 s after it.
 func TestBugALyingGatewayHoldsASealForNobody(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `the seal takes \d`) {
 		return
 	}
 	s := Quiet(1, 2, 3, 10, 1)

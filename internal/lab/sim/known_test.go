@@ -10,7 +10,7 @@ import (
 
 // Each poll closes under 3 s after its draw, and some members watch a replica that is silent.
 func TestBugMembersWhoWatchASilentReplicaMissAShortKeyWindow(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `failed as KeyGenTimeout, though \d members were live`) {
 		return
 	}
 	playSeeds(t, DrawHarsh, 44000355, 44036927)
@@ -22,7 +22,7 @@ func TestMembersWhoWatchALaggingReplicaMeetAShortKeyWindow(t *testing.T) {
 }
 
 func TestBugALiarBesideAnotherReplicasFaultHoldsWorkUp(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `owed a receipt and never acknowledged|failed as DecryptionTimeout, though|could not be requested|; its deadline was`) {
 		return
 	}
 	playSeeds(t, DrawHarsh, 44001725, 44021756, 44061350, 44064393, 44074094, 44079317)

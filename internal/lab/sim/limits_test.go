@@ -82,7 +82,7 @@ func holdTo(t *testing.T, sizes [][2]int, voters int, change func(*Schedule), li
 			most := l.seconds + l.trips*roundTrip
 			report := fmt.Sprintf("at %v ms, %s took up to %.3f s, and may take %.3f s", 1000*roundTrip, l.what, worst[i], most)
 			if worst[i] >= most {
-				t.Error(report)
+				t.Error(report + ", which is over its limit")
 			} else {
 				t.Log(report)
 			}
@@ -119,7 +119,7 @@ func TestLimitsWithNobodyInLine(t *testing.T) {
 
 func TestBugTheTallyPassesVersion2sLimits(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `the tally took .*, which is over its limit`) {
 		return
 	}
 	holdTo(t, sizes, 1, alone, limit{"the tally", 0.08, 9, tallyWait})
@@ -141,7 +141,7 @@ func TestLimitsInASurge(t *testing.T) {
 
 func TestBugASurgePassesVersion2sLimits(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `the (seal|tally) took .*, which is over its limit`) {
 		return
 	}
 	holdTo(t, sizes, 300, surge, limit{"the seal", 0.1, 5, sealWait}, limit{"the tally", 0.15, 13.5, tallyWait})
@@ -165,7 +165,7 @@ var (
 
 func TestBugATallyAcrossAnElectionPassesVersion2sLimits(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `tally .*took .*, which is over its limit`) {
 		return
 	}
 	holdTo(t, sizes[1:], 40, silentLeader, tallyPastSilentLeader)
@@ -205,7 +205,7 @@ func TestLimitsAfterATotalOutageInManyDraws(t *testing.T) {
 func TestBugTheLastReceiptAfterATotalOutageIsLate(t *testing.T) {
 	t.Parallel()
 	bugtest.Heavy(t)
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `a receipt, from the last replica's return took \d`) {
 		return
 	}
 	afterOutages(t, 1000, receiptAfterOutage)
@@ -308,7 +308,7 @@ func TestReplicasThatRestartOnSlowDisksLoseVoters(t *testing.T) {
 // A write here stands for two syncs of a real replica, and its start for none.
 func TestBugReplicasThatRestartOnVerySlowDisksLoseVoters(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `with syncs of up to 1\.2s: \d+ voters were lost`) {
 		return
 	}
 	losesNobody(t, 1200*time.Millisecond, cutBeforeTheClose)

@@ -193,7 +193,7 @@ func TestLongFaultsBreakAPromise(t *testing.T) {
 // An outage puts the draw off until 1.6 s before the close, and then the leader is paused.
 func TestBugAnElectionTakesTheKeyWindowOfALateDraw(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `failed as \w+, though \d members were live in its key window`) {
 		return
 	}
 	passesInManyDraws(t, 20, func() *Schedule { return drawFaults(2000528).lengthened() })
@@ -225,7 +225,7 @@ func TestReplicasWhoseKeysFoldersHangStillAnswerTheGate(t *testing.T) {
 
 func TestBugALoneReplicaThatOutlivesEverybodyBlamesNobody(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `missed its decryption window, and ended as Failed LedgerUnavailable`) {
 		return
 	}
 	s := drawFaults(10482).lengthened()
@@ -364,7 +364,7 @@ func TestAPeerThatFailsKeepsAReplicaAtTheGateForThreeSeconds(t *testing.T) {
 // A wiped replica returns just after the leader has lost its power, and the others' links then turn slow.
 func TestBugAnElectionOnSlowLinksKeepsAReplicaAtTheGate(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `could have passed it, and was kept`) {
 		return
 	}
 	for seed := range seeds(40) {
@@ -440,7 +440,7 @@ func TestAShareThatIsDroppedLateInItsWindowIsSentAgainInTime(t *testing.T) {
 // Two replicas must agree on the time before a gateway that has restarted serves. Here one is cut off, and another lies.
 func TestBugALiarAndACutKeepARestartedGatewayFromLearningTheTime(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `the gateway does not serve`) {
 		return
 	}
 	for seed := range uint64(40) { // few show it, so the quick run takes no sample
@@ -505,7 +505,7 @@ func TestADeadCommitteeIsNamedInAShortWindowOnAFarNetwork(t *testing.T) {
 // The boxes take nearly two of the three seconds.
 func TestBugADeadCommitteeIsExcusedByTheBoxesOnAFarNetwork(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `the poll failed as "LedgerUnavailable"`) {
 		return
 	}
 	wantDeadCommitteeNamed(t, 3)

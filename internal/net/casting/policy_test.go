@@ -140,7 +140,7 @@ func TestVotersWhoAreTurnedAwayTogetherComeBackApartAndEverLessOften(t *testing.
 
 // The first gateway's crowd is gone after 2 s, and the seal is due 2 s later. It awaits this voter until it has seen their proof fail.
 func TestBugAFalseBallotsPauseOutlastsTheCrowd(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `the voter is awaited for \d+ ms`) {
 		return
 	}
 	v := vector{Closes: near}

@@ -91,7 +91,7 @@ func TestALateVoterReachesAnHonestGatewayBehindManyThatKeepThemWaiting(t *testin
 
 // To the voter they are a real crowd's gateways, which could not bear it if each voter tried them all.
 func TestBugALateVoterOfALargePollDoesNotGetPastFourThatFeignACrowd(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `behind 4, .*reached in time false`) {
 		return
 	}
 	wantFound(t, vector{Closes: 20_000, Voters: 5000}, slices.Repeat([]conduct{feigns}, 4))

@@ -161,7 +161,7 @@ func TestNodesThatCannotListARollsPollsHideNoMotionOfItsRequester(t *testing.T) 
 }
 
 func TestBugNodesOfVersion31HideAnotherAccountsMotion(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `does not prove which polls of roll 1 are open.*want a choice of two polls`) {
 		return
 	}
 	voteDuringAnUnseenMotion(t, true, true, besideVersion31())
@@ -212,7 +212,7 @@ func TestAGatewayThatIsCutOffHoldsUpNoVoteAndStillShowsUpALiar(t *testing.T) {
 }
 
 func TestBugAClosedMotionIsCalledOpenUntilItsSeal(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `roll 1 has 2 open polls`) {
 		return
 	}
 	bubble.Run(t, bubble.Config{Gateways: 3}, func(t *testing.T, n *bubble.Network) {
@@ -229,7 +229,7 @@ func TestBugAClosedMotionIsCalledOpenUntilItsSeal(t *testing.T) {
 }
 
 func TestBugAGatewayThatIsCutOffStallsANewMotion(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `: it took \d`) {
 		return
 	}
 	bubble.Run(t, bubble.Config{Gateways: 2}, func(t *testing.T, n *bubble.Network) {

@@ -22,7 +22,7 @@ func besideAHolder(t *testing.T, n *bubble.Network, p *bubble.Poll) *client.Clie
 
 func TestBugALiarsTicketHasALateVoterToldNotCounted(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `got NotCounted: .*want TooLate`) {
 		return
 	}
 	bubble.Run(t, bubble.Config{Gateways: 2}, func(t *testing.T, n *bubble.Network) {
@@ -37,7 +37,7 @@ func TestBugALiarsTicketHasALateVoterToldNotCounted(t *testing.T) {
 
 func TestBugALiarPutsOffAnOverWeightThatHasNoProof(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `beside a liar, the voter is told: Unavailable`) {
 		return
 	}
 	bubble.Run(t, bubble.Config{Gateways: 2}, func(t *testing.T, n *bubble.Network) {

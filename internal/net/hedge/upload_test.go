@@ -156,7 +156,7 @@ func TestSharesPassDealingsOnASlowUplink(t *testing.T) {
 
 // Any honest server would have the dealing in 34 s of the 120.
 func TestBugALiarThatReadsSlowlyTakesADealersTime(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `the dealing: context deadline exceeded`) {
 		return
 	}
 	synctest.Test(t, func(t *testing.T) {

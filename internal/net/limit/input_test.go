@@ -138,7 +138,7 @@ func TestATurnIsGoodForAFewReadsThatFollowAtOnce(t *testing.T) {
 
 // A gateway clears no poll that closed after its oldest bytes came.
 func TestBugAStrangersFloodOverHTTP2PassesForWaitingVoters(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `a seal waits for a connection that has had no voter`) {
 		return
 	}
 	const requests = 500

@@ -49,7 +49,7 @@ func TestAStubIsDatedBehindAWholeWindowOfOthersUploads(t *testing.T) {
 
 // HTTP/2 would keep the stub at its sender, so no larger buffer mends this.
 func TestBugAStubBehindMoreThanAWindowOfUploadsHasNoDate(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `only [1-9]\d* of \d+ bytes are dated`) {
 		return
 	}
 	l := stallASharedLine(t)

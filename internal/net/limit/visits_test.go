@@ -97,7 +97,7 @@ func TestStubsAreSetAsideBeyondWhatOtherConnectionsMayReadAhead(t *testing.T) {
 }
 
 func TestBugAnUploadWaitsBehindStubsOnceTheirMemoryIsFull(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `\d+ stubs were read before the upload`) {
 		return
 	}
 	const stubs = 100

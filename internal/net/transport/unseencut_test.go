@@ -16,7 +16,7 @@ import (
 
 // The first connection stays silent, as one does that a cut has backed off, and no kernel tells of resends.
 func TestBugCallsWaitOnACutConnectionThatTheKernelDoesNotReport(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `though a new connection would have served`) {
 		return
 	}
 	synctest.Test(t, func(t *testing.T) {

@@ -314,7 +314,7 @@ func TestALeaverWhoseDiskIsFullStillHandsOver(t *testing.T) {
 }
 
 func TestBugABoxThatNeverReturnsHoldsALeaversStake(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `three boxes of four have every ballot, and the stake is held`) {
 		return
 	}
 	runUpgraded(t, func(u upgraded) {

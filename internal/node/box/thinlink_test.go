@@ -68,7 +68,7 @@ func TestABoxCatchesUpOverAThinLink(t *testing.T) {
 
 // A thin link stands in for a large box. The promise allows 30 s and the reading of its disk, which is empty.
 func TestBugABoxWithMuchToFetchIsNotLevelInThePromisedTime(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `it was level after \d`) {
 		return
 	}
 	config := bubble.Config{Replicas: 3, Shards: 1, Genesis: func(g *genesis.Genesis) { g.Signers, g.Profile = 3, "standard" }} // so it owes them all

@@ -49,7 +49,7 @@ func TestABadMessageInAStreamIsRefusedByName(t *testing.T) {
 }
 
 func TestBugAGETWithNoTextForAMessageGetsNoRefusal(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `gets \{"code":"invalid_argument"`) {
 		return
 	}
 	run(t, 0, func(t *testing.T, f *fixture) {

@@ -242,7 +242,7 @@ func TestOperatorsDoNotKeepASlowLedgerDown(t *testing.T) {
 }
 
 func TestBugMoreOperatorsKeepASlowLedgerDown(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `the overload outlasted its cause|all is calm again`) {
 		return
 	}
 	bugtest.Heavy(t)

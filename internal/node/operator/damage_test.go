@@ -80,7 +80,7 @@ func TestAMemberThatCannotRegisterStillReadsItsSecretsAgain(t *testing.T) {
 
 // Folders in the files' places refuse every write, even root's. The member has its secrets in memory.
 func TestBugAMemberThatCannotWriteToItsKeysGivesNoShare(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `poll 1 failed: DecryptionTimeout`) {
 		return
 	}
 	inEdition3(t, bubble.Config{}, 0, func(t *testing.T, r *rig) {

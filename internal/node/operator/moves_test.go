@@ -66,7 +66,7 @@ func TestAWatchCannotHideAMovedClose(t *testing.T) { hideAMovedClose(t, bubble.C
 
 // Each member hears at its next heartbeat, within ten seconds. Hardly ever do all twelve hear within six.
 func TestBugAWatchHidesAMovedCloseThroughAShortWindow(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `poll 1 failed: DecryptionTimeout`) {
 		return
 	}
 	hideAMovedClose(t, bubble.Config{Operators: 12}, func(spec *api.JobSpec) {

@@ -20,7 +20,7 @@ func requestOnceMostAreAway(t *testing.T, awayFor time.Duration) (*world, rules.
 
 // The three are alive, but the replicas that hear them log none of their heartbeats.
 func TestBugHeartbeatsThatAreKeptOutTakeMostOfTheStakeFromTheDraw(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `the two operators that the liars chose are the whole committee`) {
 		return
 	}
 	w, sold := requestOnceMostAreAway(t, 72*time.Hour)
@@ -34,7 +34,7 @@ func TestBugHeartbeatsThatAreKeptOutTakeMostOfTheStakeFromTheDraw(t *testing.T) 
 
 // To the rules this is the case above, and that one wants the opposite.
 func TestBugNoPollIsSoldForDaysOnceMostOfTheStakeHasGone(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `NetworkFull: operators with over half of the stake are away`) {
 		return
 	}
 	if _, sold := requestOnceMostAreAway(t, 24*time.Hour); sold.Err != nil {

@@ -411,7 +411,7 @@ func TestAnOutageLeavesAPollUndrawnOnlyInItsLastSecond(t *testing.T) {
 
 // Each time, the ledger serves for twice the network's least window, and no member answers.
 func TestBugADeadCommitteeIsExcusedByTheLedgersOwnDelay(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `the poll ended as LedgerUnavailable, and names nobody`) {
 		return
 	}
 	const served = 20 * time.Second

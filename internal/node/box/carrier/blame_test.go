@@ -28,7 +28,7 @@ func (f twoFaced) StoreWork(ctx context.Context, request *api.StoreWorkRequest) 
 }
 
 func TestBugALyingBoxAndADeadOneHaveMembersNamed(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `the poll ended as .*FAILURE_KEYGEN_TIMEOUT\s+absent:`) {
 		return
 	}
 	withNetwork(t, 3, func(t *testing.T, n *network) {

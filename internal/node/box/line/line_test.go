@@ -161,7 +161,7 @@ func TestAPollsTurnComesWithinItsMembersFiveSeconds(t *testing.T) {
 }
 
 func TestBugAPollsTurnComesLateBehindThousandsThatAreStuck(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `a poll waits \S+ behind 2,500 stuck ones`) {
 		return
 	}
 	if idle, busy := waitBehind(2500, false), waitBehind(600, true); max(idle, busy) >= 5*time.Second {

@@ -163,7 +163,7 @@ func TestSmallPollsKeepTheirShareOfRoomBesideAHotOne(t *testing.T) {
 
 // These cannot. Which poll a connection is for is not known until it has been read.
 func TestBugSmallPollsWaitBehindAHotOnesHandshakes(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `small poll \d+: 0 voters are lost, one waited`) {
 		return
 	}
 	playSmallPolls(t, crowd.Apart)

@@ -168,7 +168,7 @@ func TestASlowShardsCrowdDoesNotComeBackAtTheOtherShardsPace(t *testing.T) {
 
 // Nothing says which poll a connection in the lobby is for, or that it brings no ticket.
 func TestBugACrowdInTheLobbyHoldsOtherPollsSeals(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `the beat awaits 1 and has given up 0; want 0 and 0`) {
 		return
 	}
 	s := usual(t).until(-40_000)

@@ -99,7 +99,7 @@ func TestAGatewayThatIsDroppedWhileCutOffIsToldByAnother(t *testing.T) {
 
 // Only voters can reach it.
 func TestBugAGatewayThatHasNotHeardOfItsDropLosesVotersWithNoWarning(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `a voter with a ticket is lost, and the seal does not warn`) {
 		return
 	}
 	run(t, bubble.Config{}, func(r *rig) {

@@ -252,7 +252,7 @@ func changeATakenTurn(t *testing.T, closesIn time.Duration, meanwhile func(*rig)
 }
 
 func TestBugAReceiptThatIsReadInABriefStallLeavesAWarning(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `the seal warns of .*given_up:1`) {
 		return
 	}
 	run(t, bubble.Config{}, func(r *rig) {

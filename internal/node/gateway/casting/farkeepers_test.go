@@ -15,7 +15,7 @@ import (
 
 // Nothing fails here. The keepers are so far away that voters are still opening a poll in its last seconds.
 func TestBugFarKeepersHaveASoundGatewayNamed(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `the seal warns of .*unreachable:true`) {
 		return
 	}
 	// Each close leaves a key, which is slow to make at such a distance, about four seconds.

@@ -10,7 +10,7 @@ import (
 )
 
 func TestBugATicketThatAPauseHoldsBackComesAfterTheSeal(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `NotCounted: the ballot came in time.*want a receipt`) {
 		return
 	}
 	voteThroughAPause(t, time.Minute)

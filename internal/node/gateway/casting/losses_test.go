@@ -149,7 +149,7 @@ func TestOnlyThoseWhoNeverCameBackWarnAfterRestarts(t *testing.T) {
 }
 
 func TestBugARestartForgetsAVoterWhoIsNotYetGivenUp(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `a voter with a ticket is not counted, and the seal does not warn`) {
 		return
 	}
 	run(t, bubble.Config{}, func(r *rig) {
@@ -164,7 +164,7 @@ func TestBugARestartForgetsAVoterWhoIsNotYetGivenUp(t *testing.T) {
 }
 
 func TestBugAGatewayThatIsPartlyCutOffNamesASoundOne(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `the seal names a sound gateway`) {
 		return
 	}
 	run(t, bubble.Config{Gateways: 3}, func(r *rig) {
@@ -182,7 +182,7 @@ func TestBugAGatewayThatIsPartlyCutOffNamesASoundOne(t *testing.T) {
 
 // A paused replica keeps the beats that it was sent, and proposes them when it wakes.
 func TestBugADeadRunsLateBeatHoldsTheSealAgain(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `the seal came after \S+ with 1 voters; want 0s to 4s`) {
 		return
 	}
 	run(t, bubble.Config{}, func(r *rig) {

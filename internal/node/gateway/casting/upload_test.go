@@ -138,7 +138,7 @@ func TestALateNoticeDoesNotKeepACountedOneAwaited(t *testing.T) {
 }
 
 func TestBugAStrangerAtAVanishedVotersAddressHoldsTheSeal(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `the seal came after \d\d\S* with 1 voters`) {
 		return
 	}
 	run(t, bubble.Config{}, func(r *rig) {
@@ -153,7 +153,7 @@ func TestBugAStrangerAtAVanishedVotersAddressHoldsTheSeal(t *testing.T) {
 }
 
 func TestBugAnUploadAheadOfItsStubKeepsNoVoterAwaited(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `NotCounted: the ballot came in time.*want a receipt`) {
 		return
 	}
 	run(t, bubble.Config{}, func(r *rig) {

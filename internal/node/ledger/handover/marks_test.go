@@ -96,7 +96,7 @@ func newModesBesideAnEmptyDisk(t *testing.T, crashed bool) {
 func TestAChangeOfModeAfterAStopIsNoRestore(t *testing.T) { newModesBesideAnEmptyDisk(t, false) }
 
 func TestBugAChangeOfModeAfterACrashCountsAsARestore(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `is not ready: .*were restored from copies`) {
 		return
 	}
 	newModesBesideAnEmptyDisk(t, true)

@@ -130,7 +130,7 @@ func TestTheLogsFollowersHaveTheRecordBeforeTheReplicasRestart(t *testing.T) {
 
 // P54 says a second or two. A handover takes some twenty round trips, one after another.
 func TestBugAHandoverOfFarKeepersHoldsReceiptsForOverTwoSeconds(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `a voter waited \S+ longer than usual`) {
 		return
 	}
 	config := threeOfFour(1)

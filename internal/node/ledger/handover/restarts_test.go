@@ -52,7 +52,7 @@ func TestTheLedgerGoesOnIfAReplicaFallsSilentAsAnEraBegins(t *testing.T) {
 }
 
 func TestBugAStayerOfThreeThatFallsSilentAsAnEraBeginsStopsTheLedger(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `is not ready: .*waiting for enough replicas to sign its log`) {
 		return
 	}
 	goOnWithout(t, 2, 3, aStayer)

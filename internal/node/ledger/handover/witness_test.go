@@ -305,7 +305,7 @@ func TestAGatewayRestartsAfterEveryFounderWasReplaced(t *testing.T) {
 
 // The only gateway saw the ballot, and stays off for the replicas' whole wait.
 func TestBugOldDisksOpenWithoutAConfirmedBallotIfNoWitnessIsUp(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `without a confirmed ballot, replica-\d says <nil>`) {
 		return
 	}
 	withKeepers(t, 2, 3, func(k *crew) {

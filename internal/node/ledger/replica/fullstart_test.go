@@ -70,7 +70,7 @@ func TestAReplicaThatWaitsForRoomStopsWithoutIt(t *testing.T) {
 }
 
 func TestBugAReplicaThatStartsOnAFullDiskGivesNoResults(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `it waits for room before it can read`) {
 		return
 	}
 	c, full := stoppedOnAFullDisk(t)

@@ -74,7 +74,7 @@ func TestSparesLeaveProcessorsThatFallShortToTheSharesThatAreNeeded(t *testing.T
 
 // This is four fifths of what suffices.
 func TestBugPollsSealedTogetherAllMissIfProcessorsFallShort(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `\d+ of \d+ polls missed their deadline`) {
 		return
 	}
 	if missed, most := decryptTogether(0.256); missed > polls*2/3 {

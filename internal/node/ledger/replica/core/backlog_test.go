@@ -9,7 +9,7 @@ import (
 
 // A replica that was down in a rush must apply all of it before it signs. If another fails meanwhile, three are up and two can sign.
 func TestBugASecondFaultStopsTheLedgerWhileAReplicaAppliesItsBacklog(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `nothing is cosigned; the late one has applied`) {
 		return
 	}
 	playSize(t, size{3, 4}, func(w *world) {

@@ -10,7 +10,7 @@ import (
 
 // No disk is lost or rolled back here, and Q replicas are running and in touch throughout the wait.
 func TestBugRestartsWithGoodDisksStopTheLedger(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `nothing commits: waiting for replicas`) {
 		return
 	}
 	for name, c := range map[string]struct {
@@ -197,7 +197,7 @@ func TestAQuickDiskVoidsNoElection(t *testing.T) {
 }
 
 func TestBugALoneReplicaThatStartsOnAFastClockFreezesTime(t *testing.T) {
-	if bugtest.Open(t) {
+	if bugtest.Open(t, `ahead of the true time`) {
 		return
 	}
 	err := newWorld(1, 1).play(func(w *world) {
