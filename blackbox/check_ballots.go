@@ -51,15 +51,15 @@ func (c *checker) ballots(p *Poll, casts []*Cast) {
 	}
 }
 
-// keptOut reports whether the cap turned away a voter who came in time.
+// keptOut counts the ballots that came in time, and for which the cap had no room. It is 0 unless one was a good ballot of a voter on the roll.
 // A voter who was told so needs a warning, unless the gateways may have forgotten them: P22.
-func (c *checker) keptOut(p *Poll, b *box, casts []*Cast) (found bool) {
-	told := 0
+func (c *checker) keptOut(p *Poll, b *box, casts []*Cast) (ballots int) {
+	told, found := 0, false
 	for _, cast := range casts {
-		if cast.Bad || cast.Sent >= p.Close || b.hasTurn(cast) || !b.isFull(p, cast) {
+		if cast.Sent >= p.Close || b.hasTurn(cast) || !b.isFull(p, cast) {
 			continue
 		}
-		if cast.Outcome != "OverWeight" && (b.revokes(cast) || !c.admits(p, cast.Serial)) {
+		if ballots++; cast.Bad || (cast.Outcome != "OverWeight" && (b.revokes(cast) || !c.admits(p, cast.Serial))) {
 			continue
 		}
 		found = true
@@ -71,7 +71,10 @@ func (c *checker) keptOut(p *Poll, b *box, casts []*Cast) (found bool) {
 	if told > 0 && p.Job.Stage == api.Stage_STAGE_COMPLETE && p.Result.Err == "" && len(p.Result.ShutOut) == 0 {
 		c.fail("P22: job %d refused %d ballots as OverWeight, and its result has no warning", p.ID, told)
 	}
-	return found
+	if !found {
+		return 0
+	}
+	return ballots
 }
 
 func grace(p *Poll) int64 { return min(p.DecWin/2, 300_000) }
@@ -82,7 +85,7 @@ func sealsBy(p *Poll) int64 {
 }
 
 // uncounted judges the good ballots of voters who were not counted: P10, P17, P21, P22 and P38.
-func (c *checker) uncounted(p *Poll, keptOut bool, lost []*Cast) {
+func (c *checker) uncounted(p *Poll, keptOut int, lost []*Cast) {
 	end, found, shutOut := sealsBy(p), map[string][]string{}, 0
 	sealed, hasVanished := cmp.Or(p.Job.Sealed.GetTimeMs(), end), false
 	cameBack := c.works(p, end-tick, end) > 0 // so the outage did not outlast the seal
@@ -164,7 +167,7 @@ func (c *checker) uncounted(p *Poll, keptOut bool, lost []*Cast) {
 	if p.Job.Stage == api.Stage_STAGE_COMPLETE {
 		c.warning(p, shutOut)
 	}
-	c.troubles(p, hasVanished || keptOut) // one whom the cap kept out is given up too
+	c.troubles(p, hasVanished, keptOut)
 	disturbed := slices.ContainsFunc(slices.Concat(c.keepersNodes(p), c.Gateways), func(n string) bool { return c.faulty(n, p.Job.Requested.TimeMs-3000, sealed) })
 	if p.Job.Sealed.GetCutShort() && !disturbed && !p.Held {
 		c.fail("P21: job %d was cut short with no fault, under %s", p.ID, c.context(p.Close))

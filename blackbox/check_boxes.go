@@ -115,14 +115,15 @@ func (c *checker) repairs() {
 }
 
 // troubles checks that a seal names each gateway whose proxy was dead, and none that had no fault: P21 and P22.
-func (c *checker) troubles(p *Poll, hasVanished bool) {
+// A gateway may also give up the voters whom the cap kept out, and no more than those.
+func (c *checker) troubles(p *Poll, hasVanished bool, keptOut int) {
 	job := p.Job
 	if job.Sealed == nil {
 		return
 	}
 	// A run is found to be lost W after its last beat.
 	struck := func(n string) bool { return c.faulty(n, p.Close-lastMinute-silence-seenWithin, job.Sealed.TimeMs) }
-	c.newcomersTrouble(p, hasVanished || slices.ContainsFunc(slices.Concat(c.Gateways, c.keepersNodes(p)), struck))
+	c.newcomersTrouble(p, hasVanished || keptOut > 0 || slices.ContainsFunc(slices.Concat(c.Gateways, c.keepersNodes(p)), struck))
 	for i, g := range c.Gateways { // those of the genesis stay first in the settings
 		var trouble *api.Trouble
 		for _, t := range job.Sealed.Troubles {
@@ -145,8 +146,10 @@ func (c *checker) troubles(p *Poll, hasVanished bool) {
 		}
 		// Voters who were sent to and fro by another gateway's fault may be given up here.
 		othersStruck := slices.ContainsFunc(c.Gateways, struck)
-		isAccused := c.LiarHasKey && trouble.GetUnreachable() && (hasVanished || othersStruck || trouble.GivenUp+trouble.Awaited == 0) // SECURITY.md lets any gateway say that
-		if trouble.GetAbsent() || (!isAccused && (trouble.GetUnreachable() || (trouble != nil && !hasVanished && !othersStruck))) {
+		left := int(trouble.GetGivenUp() + trouble.GetAwaited())
+		hasCause := hasVanished || othersStruck || (keptOut > 0 && left <= keptOut)
+		isAccused := c.LiarHasKey && trouble.GetUnreachable() && (hasCause || left == 0) // SECURITY.md lets any gateway say that
+		if trouble.GetAbsent() || (!isAccused && (trouble.GetUnreachable() || (trouble != nil && !hasCause))) {
 			c.fail("P21: job %d warns of %s with no fault, under %s: %v", p.ID, g, c.context(p.Close), trouble)
 		}
 	}

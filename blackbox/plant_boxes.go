@@ -33,6 +33,11 @@ var boxLies = []lie{
 	{"a voter kept out by the cap with no warning", "as OverWeight, and its result has no warning", func(h *History, p *Poll, c *Cast, t *Transfer) {
 		h.Spans, addTicket(h, p, c, "OverWeight").Weight = nil, p.MaxWeight
 	}},
+	{"a thousand given up where the cap kept one out", "warns of", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Spans, addTicket(h, p, c, "OverWeight").Weight = nil, p.MaxWeight
+		h.Casts = slices.DeleteFunc(h.Casts, func(cast *Cast) bool { return cast.Outcome == vanished })
+		p.Job.Sealed.Troubles = []*api.Trouble{{Url: p.Job.Requested.Gateways[0].Url, GivenUp: 1000}}
+	}},
 	{"a gateway blamed for a heavy voter who came late", "warns of", func(h *History, p *Poll, c *Cast, t *Transfer) {
 		late := addTicket(h, p, c, "TooLate")
 		h.Spans, late.Weight, late.Sent, late.Tickets = nil, p.MaxWeight, p.Close+100, nil

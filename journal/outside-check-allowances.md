@@ -10,7 +10,7 @@ Every other known issue that it meets is a violation. Beyond that it allows only
 Within the retention an audit may lack only ballots, and only if [enough disks were lost](../docs/promises.md#audit-ballots-are-kept).
 It also allows [what edition 3 narrows](../docs/promise-list.md#narrowed-by-edition-3). A box's disk counts as lost from a fault until the box says that it is level, and for 30 s after its return at most.
 A seal must name a gateway whose proxy was dead for 5 s of the last minute. It may name none unless a replica, box or gateway was struck in the last 65 s, or a voter vanished; or that gateway joined or left the settings in that time.
-A voter whom the cap kept out counts as one who vanished.
+A gateway may also give up as many voters as the cap kept out.
 
 From edition 5 a key is owed only while its shard has Q boxes. A request may be refused as `NetworkFull` if every shard lacked Q at one instant, up to 2 s before it was sent,
 and had for half of the last W or had a poll awaiting its seal. Links that only break now and then excuse no such refusal.

@@ -145,6 +145,7 @@ func History(h *history.History) *Judgement {
 			j.secrecy(p)
 			j.work(p)
 			j.seal(p)
+			j.crowdWasReal(p)
 			j.silentLoss(p)
 			j.outcome(p)
 			j.payment(p)
@@ -153,6 +154,7 @@ func History(h *history.History) *Judgement {
 	}
 	j.balances()
 	j.traffic()
+	j.begunInTime()
 	j.strikes()
 	slices.SortStableFunc(j.Violations, func(a, b Violation) int {
 		return slices.Index(Rules, a.Rule) - slices.Index(Rules, b.Rule)

@@ -4,6 +4,7 @@ package check
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
@@ -15,6 +16,8 @@ const (
 	longDead = 40.0
 	// A crowd adds a quarter of the decryption window to a poll's time for ballots, and no more than mostCrowded.
 	mostCrowded = 3600.0
+	// A crowd is logged once it has lasted W, and some voter in it waits at least leastCrowdedWait.
+	leastCrowdedWait = 1.0
 )
 
 func leavesOf(h *history.History) (leaves history.Leaves) {
@@ -70,14 +73,37 @@ func (j *judge) isLongDead(p *Poll, gateway string, due float64) bool {
 	return j.inFifthAt(p.Closes) && isDead(gateway) && witnesses > 0 && j.ledgerWhole.covers(watched)
 }
 
-// lastMoment is [Poll.sealsBy], with the time that the log shows a crowd to have added.
-func (j *judge) lastMoment(p *Poll, served spans) float64 {
+// crowdsOf returns the times that the log calls crowded in a poll's shard, if they outlasted its close.
+func (j *judge) crowdsOf(p *Poll) spans {
 	var crowds []spans
 	for _, crowd := range j.leaves.Crowds {
 		if crowd.Shard == p.Record.Shard && crowd.To > p.Closes {
 			crowds = append(crowds, spans{{crowd.From, crowd.To}})
 		}
 	}
-	uncrowded := intersection(served, union(crowds...).complement())
+	return union(crowds...)
+}
+
+// lastMoment is [Poll.sealsBy], with the time that the log shows a crowd to have added.
+func (j *judge) lastMoment(p *Poll, served spans) float64 {
+	uncrowded := intersection(served, j.crowdsOf(p).complement())
 	return min(p.sealsBy(uncrowded), p.sealsBy(served)+min(mostCrowded, p.Group.Windows.Decrypt/4))
+}
+
+// crowdWasReal checks the gateways' word for a crowd that put a seal off, against the voters' own record.
+func (j *judge) crowdWasReal(p *Poll) {
+	if p.Record.Sealed == nil || *p.Record.Sealed <= p.sealsBy(j.quorumFor(p))+sealWithin {
+		return
+	}
+	for _, crowd := range j.crowdsOf(p) {
+		waitedInIt := func(cast history.Cast) bool {
+			return spans{{crowd.From - W, crowd.To}}.within(Span{cast.Start(), cast.Answered}) >= leastCrowdedWait
+		}
+		isReal := slices.ContainsFunc(j.Polls, func(other *Poll) bool {
+			return other.Record != nil && other.Record.Shard == p.Record.Shard && slices.ContainsFunc(other.Casts, waitedInIt)
+		})
+		if crowd.From < *p.Record.Sealed && !isReal {
+			j.violateIn(p, Timeliness, "was put off by a crowd from %.2f s to %.2f s, in which no voter waited", crowd.From, crowd.To)
+		}
+	}
 }

@@ -74,6 +74,7 @@ func TestWhenTheSealIsDueInEdition5(t *testing.T) {
 			w.tooFewAt(closes + 300 + 2.5)
 			w.inFifth()
 			w.leaves.Crowds = []history.Crowd{{From: 30, To: closes + x}, {Shard: 1, From: 30, To: 99}}
+			w.keepWaiting(35, 38)
 		}},
 		{"by a quarter of the window at most", 642.1, 641.9, func(w *world, x float64) {
 			w.faults = append(w.faults, history.Fault{Do: workload.Slow, Nodes: gateways[2:], Holds: true})
@@ -81,7 +82,31 @@ func TestWhenTheSealIsDueInEdition5(t *testing.T) {
 			w.tooFewAt(x)
 			w.inFifth()
 			w.leaves.Crowds = []history.Crowd{{From: 30, To: 2000}}
+			w.keepWaiting(35, 38)
 		}},
+	})
+}
+
+// keepWaiting has a submission wait for its answer.
+func (w *world) keepWaiting(from, until float64) {
+	w.flood(1, from)
+	w.casts[len(w.casts)-1].Answered = until
+}
+
+func TestACrowdThatPutsASealOffHadAWaitingVoter(t *testing.T) {
+	putOff := func(wait func(x float64) (from, until float64)) func(*world, float64) {
+		return func(w *world, x float64) {
+			w.faults = append(w.faults, history.Fault{Do: workload.Slow, Nodes: gateways[2:], Holds: true})
+			w.workload.Polls[0].Windows.Decrypt = 1200
+			w.tooFewAt(closes + 400)
+			w.inFifth()
+			w.leaves.Crowds = []history.Crowd{{From: 30, To: closes + 100}}
+			w.keepWaiting(wait(x))
+		}
+	}
+	testEdges(t, "in which no voter waited", []edge{
+		{"for a second", 0.9, 1, putOff(func(x float64) (float64, float64) { return 35, 35 + x })},
+		{"while it lasted", 10, 30, putOff(func(x float64) (float64, float64) { return x, x + 5 })},
 	})
 }
 

@@ -62,8 +62,13 @@ func (j *judge) cameInTime(p *Poll, cast history.Cast) bool {
 	if j.FirstGatewayStruck(cast) {
 		return cast.Sent <= p.Closes-earlyByIfStruck
 	}
+	return cast.WasInLine() || cast.Sent <= j.owedUntil(p)
+}
+
+// owedUntil returns the last time at which a ballot can be sent, and be owed a receipt with no ticket.
+func (j *judge) owedUntil(p *Poll) float64 {
 	roundTrip := j.plan.Workload.Network.RoundTripMs / 1000
-	return cast.WasInLine() || cast.Sent <= p.Closes-earlyBy-earlyRoundTrips*roundTrip
+	return p.Closes - earlyBy - earlyRoundTrips*roundTrip
 }
 
 // betrayed reports whether the only gateway that had a ballot in line before the close did not mean it.

@@ -54,6 +54,32 @@ func (j *judge) traffic() {
 	}
 }
 
+// No timer is exact, so the lab may begin a few of the last voters after their close: this many, or one in so many.
+const fewBegunLate, oneBegunLateIn = 100, 1000
+
+// begunInTime checks that the lab's own lateness hid no loss. Nothing is owed to a voter whom it began after the close.
+func (j *judge) begunInTime() {
+	var voters, late int
+	for _, p := range j.Polls {
+		var spared offenders
+		for _, cast := range p.Casts {
+			if cast.Kind != plan.Valid || cast.Scheduled >= p.Closes { // a change waits for the network's receipt of its parent
+				continue
+			}
+			if voters++; cast.Start() < p.Closes {
+				continue
+			}
+			if late++; cast.Scheduled <= j.owedUntil(p) {
+				spared.add("voters who were due in time for a receipt, and whom the lab began after the close", cast.Serial)
+			}
+		}
+		j.violateAll(p, FairRun, &spared)
+	}
+	if late > max(fewBegunLate, voters/oneBegunLateIn) {
+		j.violate(FairRun, "too little traffic: the lab began %d of %d voters after their close", late, voters)
+	}
+}
+
 func (j *judge) allWereSent(p *Poll) {
 	sent := map[int]bool{}
 	for _, cast := range p.Casts {

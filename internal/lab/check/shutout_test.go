@@ -1,6 +1,8 @@
 package check
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/quorumglass/quorumglass/internal/lab/history"
@@ -88,5 +90,33 @@ func TestAVoterWhomTheLabBeganAfterTheCloseIsCountedApart(t *testing.T) {
 	p := planted{world: func(w *world) { w.lose(closes + 1).Scheduled = closes - 0.5 }}.judge(t).Polls[0]
 	if p.Lost != 0 || p.BegunLate != 1 {
 		t.Errorf("%d were lost, and %d begun late", p.Lost, p.BegunLate)
+	}
+}
+
+func TestARunDoesNotCountIfItsVotersBeganAfterTheirClose(t *testing.T) {
+	beginLate := func(voters int, early float64) func(*world) {
+		return func(w *world) {
+			w.lose(closes + 1).Scheduled = closes - early
+			for i := range voters - 1 {
+				late := w.casts[0]
+				late.Number, late.Serial = 1000+i, 1000+i
+				w.casts = append(w.casts, late)
+			}
+		}
+	}
+	for name, test := range map[string]struct {
+		world func(*world)
+		fails bool
+	}{
+		"one who would have been owed a receipt": {beginLate(1, 1), true},
+		"one of the last second":                 {beginLate(1, 0.99), false},
+		"a hundred of those":                     {beginLate(100, 0.1), false},
+		"more":                                   {beginLate(101, 0.1), true},
+	} {
+		violations := planted{world: test.world}.judge(t).Violations
+		found := slices.ContainsFunc(violations, func(v Violation) bool { return v.Rule == FairRun && strings.Contains(v.What, "the lab began") })
+		if found != test.fails {
+			t.Errorf("%s: got %q", name, violations)
+		}
 	}
 }
