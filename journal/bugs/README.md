@@ -171,6 +171,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [An election's pictures ran into the rate for downloads, and timely members were late](pictures-ran-into-the-rate.md)
 - [Behind a slow proxy everybody had room, and uploads kept stubs from their dates](room-for-all-behind-a-slow-proxy.md)
 - [A voter whose clock was slow waited at hung gateways until the close had passed](slow-clock-waits-at-hung-gateways.md)
+- [A gateway's date in the year 9999 stopped a voter from hurrying](far-date-stops-all-haste.md)
 - [One stranger's calls for missing blobs make every download wait](missing-blobs-fill-the-download-lane.md)
 - [A page's stubs waited in line behind its own look-ups](stubs-waited-behind-look-ups.md)
 - [Two timely voters could be refused after the close with no warning](refused-after-the-close-unwarned.md)

@@ -1,8 +1,10 @@
 package casting
 
 import (
+	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
@@ -104,8 +106,10 @@ func TestAVoterWhoseClockIsSlowHurriesByTheGateways(t *testing.T) {
 }
 
 func TestAGatewayThatLiesAboutTheTimeKeepsAVoterFromNoOther(t *testing.T) {
-	if got := reached(vector{Closes: 20_000, Ahead: far}, swallows, 8); len(got) != 8 || got[7] >= 20_000 {
-		t.Errorf("gateways are reached at %v", got)
+	for _, ahead := range []int{far, math.MaxInt64 / int(time.Millisecond)} {
+		if got := reached(vector{Closes: 20_000, Ahead: ahead}, swallows, 8); len(got) != 8 || got[7] >= 20_000 {
+			t.Errorf("with a date %d ms ahead, gateways are reached at %v", ahead, got)
+		}
 	}
 }
 
