@@ -1,6 +1,6 @@
 # A backlog near a close starves its own ballots
 
-**Mended, up to the room for stubs that wait.**
+**Mended, up to the room for stubs that wait, but not for HTTP/1.1 over TLS.**
 
 **Found by** [`nation`](../nation.md#the-whole-again), which lost 1.9 million owed voters, and on one machine by an independent test of version 4.0.
 
@@ -35,4 +35,4 @@ An earlier prototype of the same measured each part alone, in single runs on a b
 
 **Tests.** `TestASwampedGatewayGivesRoomInProportionToWhatItReads`, `TestASwampedGatewayRefusesFewerUploads` and `TestAGatewayWithALongBreakKnocksOnlyAtItsOwnURL`.
 `TestABacklogNearACloseKeepsHalfOfTheBestRate` plays the crowd in the model, and package `siding` has the tests of the sorting. `TestABacklogOnAConnectionForEachRequestDrains` and `TestABacklogNearACloseDrainsAtGatewaysOfHalfTheSpeed` are in the model too.
-The first takes the place of an expected failure whose model read nginx's requests in order, as the gateway no longer does. `lonestub_linux_test.go` and `secured_test.go` in `net/limit` have the real readers.
+`TestBugABacklogThatIsReadInOrderStarvesItsBallots` is expected to fail, for HTTP/1.1 over a gateway's own TLS. `lonestub_linux_test.go` and `secured_test.go` in `net/limit` have the real readers.

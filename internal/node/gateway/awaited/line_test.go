@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/lab/crowd"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 )
 
 const second = time.Second
@@ -198,14 +199,22 @@ func TestABacklogNearACloseKeepsHalfOfTheBestRate(t *testing.T) {
 	}
 }
 
+// Requests in HTTP/1.1 over a gateway's own TLS are read in order.
+func TestBugABacklogThatIsReadInOrderStarvesItsBallots(t *testing.T) {
+	if bugtest.Open(t, `without [1-9]\d* of \d+ voters`) {
+		return
+	}
+	wantAllCounted(t, lateCrowd(10*second, false))
+}
+
 // With a connection for each request, as behind nginx, a stub that is dropped has still been accepted and read.
 func TestABacklogOnAConnectionForEachRequestDrains(t *testing.T) {
 	t.Parallel()
 	costs := crowd.Apart.Times(12)
 	costs.Moot = costs.Stub / 3
-	// It may warn, since some stubs wait for over V.
-	if o := lateCrowdAt(costs, 10*second, true); o.Sealed == 0 || o.Waiting > 0 {
-		t.Errorf("it is sealed at %v, without %d voters", o.Sealed, o.Waiting)
+	// A gateway must warn if stubs wait for over V, and for nothing less.
+	if o := lateCrowdAt(costs, 10*second, true); o.Sealed == 0 || o.Waiting > 0 || (o.Warns && o.LongestWait <= intake.V) {
+		t.Errorf("it is sealed at %v, without %d voters, and after a wait of %v it warns: %v", o.Sealed, o.Waiting, o.LongestWait, o.Warns)
 	}
 }
 
