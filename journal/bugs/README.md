@@ -168,6 +168,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A contest past its retention lost the others' voters, with no warning](outlived-contest-lost-voters.md)
 - [Nearly full boxes never freed expired ballots](full-boxes-keep-expired-ballots.md)
 - [New polls, a restart or a handover silenced an operator whose disk was slow](keyring-syncs-silence-an-operator.md)
+- [Boxes that restarted in a large close dropped their line, and most polls failed](restarted-boxes-drop-their-line.md)
 - [An election's pictures ran into the rate for downloads, and timely members were late](pictures-ran-into-the-rate.md)
 - [Behind a slow proxy everybody had room, and uploads kept stubs from their dates](room-for-all-behind-a-slow-proxy.md)
 - [A voter whose clock was slow waited at hung gateways until the close had passed](slow-clock-waits-at-hung-gateways.md)

@@ -40,15 +40,20 @@ func (o *opening) stayConnected(ctx context.Context) {
 // stayConnectedTo has stores ask a box last from when it drops a connection until it is back. Each would lose a round trip or more to find that out.
 func (o *opening) stayConnectedTo(ctx context.Context, keeper uint32, answered func(took time.Duration)) {
 	peers, peer := o.fetcher.peers, int(keeper-1)
+	timed := false
 	for pause := leastRedial; ctx.Err() == nil; {
 		began := time.Now()
 		calling, cancel := context.WithTimeout(ctx, intake.W)
 		err := peers.ConnectForWork(calling, keeper)
 		if cancel(); err == nil {
-			answered(time.Since(began))
+			took := time.Since(began)
 			if peers.CarrierHealth.IsSuspect(peer) {
 				peers.CarrierHealth.Check(peer)
 			}
+			if !timed {
+				took, timed = min(took, o.quickestAnswer(ctx, keeper)), true
+			}
+			answered(took)
 			select {
 			case <-time.After(intake.HeldLife):
 				pause = leastRedial
@@ -61,4 +66,19 @@ func (o *opening) stayConnectedTo(ctx context.Context, keeper uint32, answered f
 		sleep.For(ctx, pause)
 		pause = min(2*pause, longestRedial)
 	}
+}
+
+// quickestAnswer asks a box that is connected a few times. The first answer alone includes a
+// handshake, so boxes that restart in a rush would take each other to be far off, and widen their line.
+func (o *opening) quickestAnswer(ctx context.Context, keeper uint32) time.Duration {
+	const tries = 4
+	ctx, cancel := context.WithTimeout(ctx, intake.W)
+	defer cancel()
+	quickest := intake.W
+	for range tries {
+		if began := time.Now(); o.fetcher.peers.ConnectForWork(ctx, keeper) == nil {
+			quickest = min(quickest, time.Since(began))
+		}
+	}
+	return quickest
 }

@@ -3,15 +3,11 @@ package box
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
-	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // A pollWatcher is told of the shard's open polls, one call at a time, once the store knows. It must not block.
@@ -29,17 +25,16 @@ type pollWatcher interface {
 type openPolls struct {
 	o       *opening
 	watcher pollWatcher
-	news    chan struct{}
+	unknown *lacking
 
+	// mu keeps the watcher's calls in order.
 	mu sync.Mutex
-	// unknown has the open polls whose records are to be fetched.
-	unknown map[uint64]bool
 }
 
 func newOpenPolls(o *opening, watcher pollWatcher) *openPolls {
-	p := &openPolls{o: o, watcher: watcher, news: make(chan struct{}, 1), unknown: map[uint64]bool{}}
+	p := &openPolls{o: o, watcher: watcher, unknown: newLacking()}
 	for _, job := range o.store.Polls() {
-		p.unknown[job] = true
+		p.unknown.add(job)
 	}
 	return p
 }
@@ -64,7 +59,7 @@ func (p *openPolls) read(leaves []*evidence.Leaf, changed []uint64) {
 	}
 	for _, job := range changed {
 		if _, open := p.o.store.Poll(job); !open {
-			delete(p.unknown, job)
+			p.unknown.remove(job)
 			p.watcher.Ended(job)
 		}
 	}
@@ -89,7 +84,7 @@ func (p *openPolls) readLate(leaves []*evidence.Leaf) {
 
 // tell gives the watcher an open poll's latest record, or else one that has just been fetched. With neither, it has one fetched.
 func (p *openPolls) tell(job uint64, fetched *api.Job) {
-	delete(p.unknown, job)
+	p.unknown.remove(job)
 	if _, open := p.o.store.Poll(job); !open {
 		return
 	}
@@ -97,8 +92,7 @@ func (p *openPolls) tell(job uint64, fetched *api.Job) {
 		p.watcher.Poll(record)
 		return
 	}
-	p.unknown[job] = true
-	sleep.Wake(p.news)
+	p.unknown.add(job)
 }
 
 // knows reports whether a poll's record is at hand. If not it is fetched in its turn, and the poll's tally is then woken.
@@ -106,41 +100,18 @@ func (p *openPolls) knows(job uint64) bool {
 	if p.o.follower.Known(job) != nil {
 		return true
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.unknown[job] = true
-	sleep.Wake(p.news)
+	p.unknown.add(job)
 	return false
 }
 
 // recall fetches the records that are lacking, until ctx ends.
 func (p *openPolls) recall(ctx context.Context) {
-	for ctx.Err() == nil {
-		p.mu.Lock()
-		jobs := slices.Sorted(maps.Keys(p.unknown))
-		p.mu.Unlock()
-		var fetching errgroup.Group
-		fetching.SetLimit(lookups)
-		for _, job := range jobs {
-			if ctx.Err() != nil {
-				break
-			}
-			fetching.Go(func() error {
-				record, err := p.o.follower.Record(ctx, job)
-				if err != nil {
-					return err
-				}
-				p.o.totals.note([]uint64{job})
-				p.mu.Lock()
-				defer p.mu.Unlock()
-				p.tell(job, record)
-				return nil
-			})
+	p.o.recall(ctx, p.unknown, func(records []*api.Job) {
+		for _, record := range records {
+			p.o.totals.note([]uint64{record.Id})
+			p.mu.Lock()
+			p.tell(record.Id, record)
+			p.mu.Unlock()
 		}
-		if fetching.Wait() != nil {
-			sleep.For(ctx, p.o.tunables.Retry)
-		} else {
-			await(ctx, p.news)
-		}
-	}
+	})
 }

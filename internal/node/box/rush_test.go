@@ -67,6 +67,29 @@ func TestOnIdleMachinesAPollsTurnComesWithinItsMembersFiveSeconds(t *testing.T) 
 	})
 }
 
+// A box reads no record at its start, and must not take a deadline that it does not know for one that is near.
+func TestBoxesThatRestartKeepTheirLine(t *testing.T) {
+	const polls = 12
+	config := onePlace
+	config.Shards, config.RoundTrip = 1, 20*time.Millisecond
+	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
+		closes := time.Now().Add(time.Minute)
+		var all []*bubble.Poll
+		for i := range polls {
+			all = append(all, n.Request(n.Spec(time.Until(closes))))
+			must(all[i].Vote(1, voting.Answer{0}))
+		}
+		n.AwaitStage(all[0].ID, api.Stage_STAGE_DECRYPTING)
+		for _, box := range n.Boxes {
+			box.Kill()
+		}
+		n.Start()
+		if ended, totalled := all[3].Result().Job.Final.TimeMs, all[polls-1].Result().Job.Closed.TimeMs; totalled < ended {
+			t.Errorf("the last poll had its total %d ms before the fourth's end", ended-totalled)
+		}
+	})
+}
+
 // Totals and shares travel together, members are told in turn, and only a threshold of them can be reached.
 func TestARushCallsTheSparesThatItNeeds(t *testing.T) {
 	const polls = 70

@@ -32,6 +32,9 @@ type totals struct {
 	// Sealed polls have processors of their own, so that they never wait for one that is only getting ahead.
 	sealed, early *semaphore.Weighted
 
+	// unplaced has the sealed polls whose deadlines are unknown. They are fetched apart, so as to wait for none that is still voting.
+	unplaced *lacking
+
 	// crowded is [line.Line.Crowded], for those who may not wait for the lock.
 	crowded atomic.Bool
 
@@ -51,7 +54,7 @@ type totals struct {
 func newTotals(life context.Context, o *opening) *totals {
 	processors := int64(runtime.NumCPU())
 	return &totals{
-		o: o, life: life, tallies: map[uint64]*tally{}, putOff: map[uint64]uint64{}, line: line.New(o.firstPlaces(0)),
+		o: o, life: life, unplaced: newLacking(), tallies: map[uint64]*tally{}, putOff: map[uint64]uint64{}, line: line.New(o.firstPlaces(0)),
 		sealed: semaphore.NewWeighted(processors), early: semaphore.NewWeighted((processors + 1) / 2),
 	}
 }
@@ -70,11 +73,10 @@ func (all *totals) note(jobs []uint64) {
 	for _, job := range jobs {
 		poll, open := all.o.store.Poll(job)
 		if !open {
+			all.unplaced.remove(job)
 			all.line.End(job, all.o.ledger.Now())
-		} else if poll.Stage == store.Sealed {
-			// A box that has just started may not know the record, and then does not hold the poll back.
-			record := all.o.follower.Known(job)
-			all.line.Join(job, time.UnixMilli(record.GetSealed().GetTimeMs()), time.UnixMilli(record.EndsMs()))
+		} else if poll.Stage == store.Sealed && !all.unplaced.has(job) {
+			all.join(job, all.o.follower.Known(job))
 		}
 		switch t := all.tallies[job]; {
 		case !open || poll.Stage == store.Totalled:
@@ -88,6 +90,32 @@ func (all *totals) note(jobs []uint64) {
 		}
 	}
 	all.call()
+}
+
+// join puts a sealed poll in the line, or leaves that to [totals.place] if its record is unknown. Its total needs that in any case.
+func (all *totals) join(job uint64, record *api.Job) {
+	if record == nil {
+		all.unplaced.add(job)
+		return
+	}
+	all.line.Join(job, time.UnixMilli(record.GetSealed().GetTimeMs()), time.UnixMilli(record.EndsMs()))
+}
+
+// place has polls join the line as their records come, until ctx ends.
+func (all *totals) place(ctx context.Context) {
+	all.o.recall(ctx, all.unplaced, func(records []*api.Job) {
+		all.mu.Lock()
+		var jobs []uint64
+		for _, record := range records {
+			if all.unplaced.has(record.Id) {
+				all.unplaced.remove(record.Id)
+				all.join(record.Id, record)
+				jobs = append(jobs, record.Id)
+			}
+		}
+		all.mu.Unlock()
+		all.note(jobs)
+	})
 }
 
 // noteLog shows the line what the leaves say of its shard's shares, and of the other shards' polls.
