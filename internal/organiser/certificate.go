@@ -115,6 +115,9 @@ func (d *Desk) Dossier(ctx context.Context, id string) (*Dossier, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	if err := d.checkNotLost(ctx, c, rows); err != nil {
+		return nil, err
+	}
 	v.Seal, err = SealOfRoll(ctx, c, jobs)
 	return v, err
 }

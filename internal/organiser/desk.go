@@ -188,9 +188,11 @@ func (d *Desk) Restore(from io.Reader, passphrase func() (string, error)) (saved
 	}
 	d.acting.Lock()
 	defer d.acting.Unlock()
+	before, _ := d.connect() // of which a new console has none
 	if saved, err = d.backups.Restore(from, passphrase, d.record(nil, "restored a backup", actions.Counts{})); saved != "" {
 		d.newDrafts.Clear()
 		d.disconnect()
+		d.forgetLostAgain(before)
 	}
 	d.findArchivesAgain()
 	return saved, err

@@ -113,7 +113,7 @@ func (s *PaperDesk) keep(senders []Sender) error {
 	}
 	return s.desk.db.Change(s.holder, func(tx *store.Tables, p *Poll) error {
 		p.Election.PaperOutdated = nil
-		err := cmp.Or(tx.Files.Put(p.ID, store.SendersFile, file), tx.Files.PutStruckOff(p, struck.StruckOff), noteOutdated(tx, p))
+		err := cmp.Or(tx.Files.PutSenders(p, file), tx.Files.PutStruckOff(p, struck.StruckOff), noteOutdated(tx, p))
 		for _, row := range s.rows {
 			if row != nil {
 				err = cmp.Or(err, tx.Files.PutStruckOff(row, records.StruckOffAtClose(struck, row.Job.GetId())))

@@ -13,7 +13,7 @@ import (
 
 // A console keeps an election's return among its results, and changes both in one transaction.
 
-const paperForm = "paper"
+const paperForm = store.ReturnForm
 
 // savedPaper returns nils if none has been signed.
 func (d *Desk) savedPaper(id string) (file []byte, paper *api.Paper, err error) {
@@ -61,7 +61,7 @@ func (d *Desk) AddPaper(ctx context.Context, id string, counts []PaperCount) err
 		}
 		p.HasResult, p.Election.Rendered, p.Election.Paper, p.Election.PaperOutdated = true, rendered, digest, nil
 		what := "signed the count of paper ballots, whose SHA-256 is " + digest
-		return cmp.Or(tx.Files.PutResult(id, paperForm, file), noteOutdated(tx, p), forms.put(tx), d.log(tx, p, what, actions.Counts{}, ""))
+		return cmp.Or(tx.Files.PutReturn(p, file), noteOutdated(tx, p), forms.put(tx), d.log(tx, p, what, actions.Counts{}, ""))
 	})
 }
 

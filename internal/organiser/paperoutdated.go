@@ -40,12 +40,13 @@ func noteOutdated(tx *store.Tables, p *Poll) error {
 	}
 	senders, err := savedSenders(tx, p.ID)
 	file, unread := tx.Files.Result(p.ID, paperForm)
-	if err := cmp.Or(err, unread); err != nil {
+	isReplaced, unknown := tx.Files.HasLaterReturn(p)
+	if err := cmp.Or(err, unread, unknown); err != nil {
 		return err
 	}
 	paper, err := election.ParsePaper(file)
 	if err == nil {
-		p.Election.PaperOutdated = new(!strikesOff(paper, senders))
+		p.Election.PaperOutdated = new(isReplaced || !strikesOff(paper, senders))
 	}
 	return err
 }

@@ -29,6 +29,33 @@ func (d *Desk) lookForReset(ctx context.Context) {
 	}
 }
 
+// forgetLostAgain is for after a restore, whose polls may be from before a reset that the desk's earlier client knew of. That may be nil.
+func (d *Desk) forgetLostAgain(earlier *client.Client) {
+	c, err := d.connect()
+	if earlier == nil || err != nil || c.Genesis().ID() != earlier.Genesis().ID() {
+		return
+	}
+	polls, _ := d.db.Polls.All() // whatever fails here is tried again at the next look
+	for _, p := range polls {
+		d.forgetLost(earlier, p)
+	}
+}
+
+// checkNotLost asks the network now, since the desk may have been shut, or restored, since it last looked for a reset.
+func (d *Desk) checkNotLost(ctx context.Context, c *client.Client, rows []*Poll) error {
+	_, err := c.Era(ctx)
+	for _, p := range rows {
+		if p == nil || err != nil {
+			continue
+		}
+		now, failure := d.forgetLost(c, p)
+		if err = failure; err == nil && now.IsLost() && now.Trouble != "" {
+			err = Problem("The network was reset, and what became of this result is still being checked. Try again in a moment.")
+		}
+	}
+	return err
+}
+
 // forgetLost returns a poll as it stands after the last reset that a client knows of. Unless the
 // log has kept the poll's end, the reset has failed it, and who had voted must be read again.
 func (d *Desk) forgetLost(c *client.Client, p *Poll) (*Poll, error) {

@@ -22,6 +22,7 @@ func TestARestoreBringsBackNoOutdatedReturn(t *testing.T) {
 		written.Paper, written.Contests = true, written.Contests[:1]
 		o.must(o.SaveDraft(o.id, written))
 		o.open()
+		atLaunch := o.backedUp()
 		o.must(o.voteIn(o.poll().Number, o.link(0)))
 		o.await(func(Status) bool { return o.CloseNow(o.Context(), o.id) == nil })
 		o.await(func(s Status) bool { return s.HasResult })
@@ -62,6 +63,12 @@ func TestARestoreBringsBackNoOutdatedReturn(t *testing.T) {
 		strike(address(1), address(3))
 		sign(2)
 		restore(o.backedUp(), false)
+
+		o.restoreFrom(atLaunch)
+		restore(early, true)
+		strike(address(1)) // which the outdated count went by
+		_, err := o.Result(o.id, "txt")
+		o.refused(err, "Sign the count again")
 	})
 }
 

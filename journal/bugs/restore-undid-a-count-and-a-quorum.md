@@ -12,4 +12,6 @@
 
 **What is left.** A console that never had the later count cannot know of it.
 
+[Dated decisions](restore-undid-decisions.md) have since taken the place of this fix.
+
 **Tests.** `TestARestoreBringsBackNoOutdatedReturn`, `TestARestoreKeepsThatAMeetingLackedItsQuorum`.

@@ -11,7 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
 
-// merge puts a backup in the place of the store, but for what only the store can know.
+// merge puts a backup in the place of the store, and keeps the links that only the store knows of.
 func merge(tx *store.Tables, replace func() error) error {
 	before, err := tx.Polls.All()
 	if err != nil {
@@ -27,9 +27,6 @@ func merge(tx *store.Tables, replace func() error) error {
 	polls, err := tx.Polls.All() // in which a standing roll's own row comes last, and so has the last word on it
 	err = errors.Join(err, dropStrayHistories(tx, before, polls))
 	for _, p := range polls {
-		if was := withID(before, p.ID); was != nil {
-			keepVerdicts(was, p)
-		}
 		mayBeOpen := p.Number != 0 && !p.HasClosed() // its close may have been moved since the backup
 		// A roll that has nothing to repeat would only hold up the new links that it is given later.
 		waiting, unread := tx.Messages.CountWaiting(p.ID)

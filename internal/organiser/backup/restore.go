@@ -19,7 +19,7 @@ import (
 
 const errNotABackup = problem.Problem("This file is not a backup of a Quorumglass console, or it is damaged. Nothing was changed.")
 
-// Restore replaces everything with a backup, but keeps the voters who were added to its polls since, and the links that were replaced.
+// Restore replaces the polls with a backup's, but keeps the voters who were added to them since, the links that were replaced, and the later of each decision.
 // What was here is first saved to a file, whose path it returns. Nothing else may change a roll or launch a poll meanwhile.
 //
 // The log keeps its own entries and the backup's, and the record of the restore joins them.
@@ -109,7 +109,7 @@ func (c *Console) convert(path string, keys store.Keys) error {
 	if !c.hasAccount(backup.Tables) {
 		return errNotABackup
 	}
-	return backup.Reseal(c.db.Key())
+	return cmp.Or(backup.NoteUndated(), backup.Reseal(c.db.Key()))
 }
 
 // explain blames the file for whatever is not the fault of the disk or of the passphrase.

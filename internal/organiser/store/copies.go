@@ -89,7 +89,7 @@ func (s *Store) ReplaceWith(path string, merge func(tx *Tables, replace func() e
 			for _, table := range replacedTables {
 				fmt.Fprintf(&script, "INSERT INTO main.%[1]s SELECT * FROM backup.%[1]s;", table)
 			}
-			return exec(tx, script.String()+joinTables+dropStrays)
+			return decisions{tx}.holdThrough(func() error { return exec(tx, script.String()+joinTables+dropStraySuccessions) })
 		})
 	})
 }

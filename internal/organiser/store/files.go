@@ -1,6 +1,9 @@
 package store
 
-import "crypto/sha256"
+import (
+	"cmp"
+	"crypto/sha256"
+)
 
 // Settings are sealed JSON, by name.
 type Settings struct{ s source }
@@ -10,9 +13,9 @@ func (t Settings) Get(name string, value any) error {
 	return getJSON(t.s, value, "SELECT unseal(value) FROM settings WHERE name = ?", name)
 }
 
-// Put replaces a setting whole.
+// Put replaces a setting whole. It needs a transaction.
 func (t Settings) Put(name string, value any) error {
-	return putJSON(t.s, "REPLACE INTO settings VALUES (?, seal(?))", name, value)
+	return cmp.Or(putJSON(t.s, "REPLACE INTO settings VALUES (?, seal(?))", name, value), decisions(t).note(topic{"", name}, 0, ""))
 }
 
 // Files are what a poll keeps that is too large for its record.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"maps"
@@ -193,11 +194,23 @@ func (t Members) Correct(p *Poll, v Member) error {
 
 // SetName is for a member who had none.
 func (t Members) SetName(p *Poll, id uint32, name string) error {
-	return exec(t.s, "UPDATE members SET name = ? WHERE roll = ? AND id = ?", name, p.rollID, id)
+	return cmp.Or(exec(t.s, "UPDATE members SET name = ? WHERE roll = ? AND id = ?", name, p.rollID, id), t.noteProfiles(p))
 }
 
 // SetProfiles gives members their names and profiles, and leaves their links as they are.
 func (t Members) SetProfiles(p *Poll, members []Member) error {
+	if len(members) == 0 {
+		return nil
+	}
+	return cmp.Or(t.writeProfiles(p, members), t.noteProfiles(p))
+}
+
+// noteProfiles is given a standing roll's own row.
+func (t Members) noteProfiles(front *Poll) error {
+	return decisions(t).note(topic{front.ID, profilesTopic}, front.Number, "")
+}
+
+func (t Members) writeProfiles(p *Poll, members []Member) error {
 	update, err := t.s.Prepare("UPDATE members SET name = ?, language = ?, postal = ?, other = ? WHERE roll = ? AND id = ?")
 	if err != nil {
 		return err

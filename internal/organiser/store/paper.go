@@ -16,6 +16,25 @@ const SendersFile, struckFile = "senders", "struck"
 // SignedFile is beside a register's SendersFile, and says which return was signed last.
 const SignedFile = "signed"
 
+// ReturnForm is the extension of an election's signed return, among its results.
+const ReturnForm = "paper"
+
+// PutSenders replaces the SendersFile. It needs a transaction.
+func (t Files) PutSenders(p *Poll, file []byte) error {
+	return cmp.Or(t.Put(p.ID, SendersFile, file), decisions(t).note(topic{p.ID, sendersTopic}, p.Number, digestOf(file)))
+}
+
+// PutReturn replaces the signed return. It needs a transaction.
+func (t Files) PutReturn(p *Poll, file []byte) error {
+	return cmp.Or(t.PutResult(p.ID, ReturnForm, file), decisions(t).note(topic{p.ID, returnTopic}, p.Number, digestOf(file)))
+}
+
+// HasLaterReturn reports whether another has been signed than the one that a restore has left the election with.
+func (t Files) HasLaterReturn(p *Poll) (bool, error) {
+	latest, err := decisions(t).latest(topic{p.ID, returnTopic})
+	return latest != "" && latest != p.Election.Paper, err
+}
+
 // PutStruckOff keeps the voter numbers of those whom a poll admits.
 func (t Files) PutStruckOff(p *Poll, struck []*api.Paper_Voter) error {
 	var serials []uint32

@@ -66,6 +66,9 @@ type Poll struct {
 	Job *api.Job `json:"-"`
 	// Vote is what a standing roll's messages take their dates from, once [Polls.FindVote] has found one.
 	Vote *api.Job `json:"-"`
+
+	// asStored has its decidedValues in the store, if it is there.
+	asStored map[topic]string
 }
 
 // Inquorate has a sentence for each of the chair's acts at which a meeting lacked its quorum.

@@ -66,6 +66,7 @@ func (t Polls) where(condition string, args ...any) (polls []*Poll, err error) {
 			return nil, err
 		}
 		p.dropFalseLoss()
+		p.asStored = p.decidedValues()
 		polls = append(polls, p)
 	}
 	return polls, err
@@ -73,7 +74,7 @@ func (t Polls) where(condition string, args ...any) (polls []*Poll, err error) {
 
 // Put stores a poll and its roll. It needs a transaction.
 func (t Polls) Put(p *Poll) error {
-	if err := t.putRoll(&p.Roll); err != nil {
+	if err := errors.Join(t.putRoll(&p.Roll), decisions(t).noteFields(p)); err != nil {
 		return err
 	}
 	record, err := json.Marshal(p)

@@ -64,9 +64,11 @@ const successionsSchema = `
 	CREATE TABLE IF NOT EXISTS successions (
 		front TEXT, until INTEGER, id INTEGER, name TEXT NOT NULL, PRIMARY KEY (front, until, id)) WITHOUT ROWID;`
 
-// dropStrays is for the rows that go with a standing roll, once that is gone.
-const dropStrays = `
-	DELETE FROM main.successions WHERE front NOT IN (SELECT id FROM main.polls);
+// dropStraySuccessions is all that a restore drops with a roll. The other rows name nobody, and the next backup may have the roll again.
+const dropStraySuccessions = "DELETE FROM main.successions WHERE front NOT IN (SELECT id FROM main.polls);"
+
+// dropStrays is for the rows that go with a standing roll, once that is deleted.
+const dropStrays = dropStraySuccessions + `
 	DELETE FROM main.renamed WHERE front NOT IN (SELECT id FROM main.polls);` + dropStrayAttendance + dropStrayNewLinks
 
 // signinsSchema ties each link to the account that first signed in for it. Its rows are keyed digests that refer to no
@@ -78,7 +80,7 @@ const signinsSchema = `
 		PRIMARY KEY (roll_number, serial, scope)) WITHOUT ROWID`
 
 // replacedTables are those that a backup restores. Each comes before those that refer to it.
-var replacedTables = []string{"settings", "rolls", "members", "register_files", "polls", "files", "results", "turnout", "messages"}
+var replacedTables = []string{"rolls", "members", "register_files", "polls", "files", "results", "turnout", "messages"}
 
 // joinTables is for those that keep their own rows too, in a restore, as the sign-ins do. The store may be older than the backup or newer,
 // so neither has the last word. Of two accounts of one period, the longer is by a copy that had missed a change.

@@ -1,12 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/organiser/staff"
 )
 
-// staffSchema belongs to this console and not to its polls, so a restore leaves it be: an old backup lets no leaver back in.
+// staffSchema goes by the later decision on each colleague in a restore, so an old backup lets no leaver back in.
 // A session is known by the digest of its secret. NOCASE is for ASCII only, so the Kelvin sign cannot pass for somebody's k.
 const staffSchema = `
 	CREATE TABLE IF NOT EXISTS staff (
@@ -41,12 +42,20 @@ func (t Staff) where(clause string, args ...any) ([]Colleague, error) {
 
 // Put adds or changes a colleague, whose sessions go on.
 func (t Staff) Put(c Colleague) error {
+	return cmp.Or(decisions(t).noteColleague(c.Name, c), t.write(c))
+}
+
+func (t Staff) write(c Colleague) error {
 	return exec(t.s, "INSERT INTO staff VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE SET role = ?2, provider = ?3, subject = ?4",
 		c.Name, string(c.Role), c.Provider, c.Subject)
 }
 
 // Remove ends their sessions too.
-func (t Staff) Remove(name string) error { return exec(t.s, "DELETE FROM staff WHERE name = ?", name) }
+func (t Staff) Remove(name string) error {
+	return cmp.Or(decisions(t).noteColleague(name, Colleague{}), t.erase(name))
+}
+
+func (t Staff) erase(name string) error { return exec(t.s, "DELETE FROM staff WHERE name = ?", name) }
 
 // BeginSession ends all of theirs but the latest few.
 func (t Staff) BeginSession(name string, digest []byte, until time.Time) error {

@@ -144,7 +144,7 @@ func (s *Store) upgrade(tx *sql.Tx) error {
 		err = createTables(tx)
 	}
 	if err == nil {
-		_, err = tx.Exec(sendingsSchema + historySchema + successionsSchema + actionsSchema + staffSchema + attendanceSchema + newLinksSchema + renamedSchema + signinsSchema)
+		_, err = tx.Exec(sendingsSchema + historySchema + successionsSchema + actionsSchema + staffSchema + attendanceSchema + newLinksSchema + renamedSchema + decisionsSchema + signinsSchema)
 	}
 	if err == nil {
 		err = migrateDepartures(tx)

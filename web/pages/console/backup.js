@@ -50,7 +50,7 @@ function askToRestore(file) {
     reload();
   };
   dialog("Restore this backup?", form("confirm", "Restore", restore,
-    h("p", "It replaces every poll and key in this console. What is here now is first saved to a file in the console's folder."),
+    h("p", "It replaces every poll and key in this console, but undoes no later change to the team, the settings or the members. What is here now is first saved to a file in the console's folder."),
     editing(typed, "restore").text("passphrase", "Its passphrase", "Leave it empty if it is this console's, or if the backup is from version 2.", { type: "password", autocomplete: "off" })));
 }
 
