@@ -127,7 +127,7 @@ func (s *Store) bringBack() (core.State, error) {
 }
 
 // ErrRunSince refuses a reset of a database that is newer than it. That would displace the one from before.
-var ErrRunSince = errors.New("this plan or a later one has been applied, and the replica has run since; start it again, or make a new plan")
+var ErrRunSince = errors.New("this plan or a later one has been applied already; start the replica, or make a new plan")
 
 // Reset sets a folder's database aside, unless it has entries and has reached a term. The empty one has
 // that term and owes a log, or is blank if that is zero. If Reset is cut short, do it again.
