@@ -18,13 +18,15 @@ type Update struct {
 	Joining  []string `json:"joining"`
 	Leaving  []string `json:"leaving"`
 	Renewing []string `json:"renewing"`
+	// Warnings say how the file was read, as for the roll's first.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 var errOnlyPlanned = errors.New("the change was only planned")
 
 // PlanUpdate changes nothing.
 func (d *Desk) PlanUpdate(ctx context.Context, front string, content []byte, consent rollchange.Consent) (u Update, err error) {
-	request, err := d.wholeRoll(front, content, consent)
+	request, warnings, err := d.wholeRoll(front, content, consent)
 	if err != nil {
 		return u, err
 	}
@@ -33,7 +35,7 @@ func (d *Desk) PlanUpdate(ctx context.Context, front string, content []byte, con
 	ctx, cancel := context.WithTimeout(ctx, 2*patience)
 	defer cancel()
 	err = d.beginChange(ctx, front, request, func(plan rollchange.Plan, revision uint64) error {
-		u = Update{Tally: plan.Amendment.Tally, Revision: revision}
+		u = Update{Tally: plan.Amendment.Tally, Revision: revision, Warnings: warnings}
 		return cmp.Or(d.nameSome(front, plan.Amendment, &u), errOnlyPlanned)
 	})
 	if errors.Is(err, errOnlyPlanned) {
@@ -64,7 +66,7 @@ func (d *Desk) nameSome(front string, a *rollchange.Amendment, u *Update) error 
 
 // Update makes a standing roll's members those of a file, as [Desk.PlanUpdate] showed it at that revision.
 func (d *Desk) Update(ctx context.Context, front string, content []byte, consent rollchange.Consent, revision uint64) error {
-	request, err := d.wholeRoll(front, content, consent)
+	request, _, err := d.wholeRoll(front, content, consent)
 	if err != nil {
 		return err
 	}
@@ -77,40 +79,40 @@ func (d *Desk) Update(ctx context.Context, front string, content []byte, consent
 }
 
 // wholeRoll reads a later file as the roll's first was read, but for the rows that were mended or left out of that.
-func (d *Desk) wholeRoll(front string, content []byte, consent rollchange.Consent) (request rollchange.Request, err error) {
+func (d *Desk) wholeRoll(front string, content []byte, consent rollchange.Consent) (request rollchange.Request, warnings []string, err error) {
 	p, err := d.db.Polls.Get(front)
 	if err != nil || !p.IsRoll {
-		return request, cmp.Or[error](err, rollchange.ErrNotStanding)
+		return request, nil, cmp.Or[error](err, rollchange.ErrNotStanding)
 	}
 	first, err := d.db.Files.Get(front, store.RollFile)
 	if err != nil {
-		return request, err
+		return request, nil, err
 	}
 	var sheets [2]*roll.Sheet
 	for i, file := range [][]byte{first, content} {
 		if sheets[i], err = roll.Parse(file); err != nil {
-			return request, err
+			return request, nil, err
 		}
 	}
 	sheets[0].DropTitles()
 	sheets[1].DropTitles(sheets[0].Columns(p.Reading.Layout).Member)
 	if p.Reading, err = readingLike(p.Reading, sheets[0], sheets[1]); err != nil {
-		return request, err
+		return request, nil, err
 	}
 	earlier := d.earlierRoll(front, roll.Columns{DecimalMark: p.Reading.DecimalMark, AsShown: p.Reading.AsShown}, p.Standing.Decimals)
 	p.Reading.DecimalMark = ""
 	in := readSheet(sheets[1], p.Public, earlier)
 	switch {
 	case len(in.Faults) > 0 && in.Faults[0].Row.Number == 0:
-		return request, Problem(in.Faults[0].What)
+		return request, nil, Problem(in.Faults[0].What)
 	case len(in.Faults) > 0:
-		return request, problemf("Row %d: %s Mend the file, which has %d such rows, and choose it again.", in.Faults[0].Row.Number, in.Faults[0].What, len(in.Faults))
+		return request, nil, problemf("Row %d: %s Mend the file, which has %d such rows, and choose it again.", in.Faults[0].Row.Number, in.Faults[0].What, len(in.Faults))
 	case len(in.Doubts) > 0 && !(consent.DifferentPeople && in.Doubts[len(in.Doubts)-1].Doubt == roll.SameMailbox && in.Doubts[0].Doubt == roll.SameMailbox):
-		return request, problemf("This file can be read in more than one way. %s Mend it, and choose it again.", sentence(in.Doubts[0].String()))
+		return request, nil, problemf("This file can be read in more than one way. %s Mend it, and choose it again.", sentence(in.Doubts[0].String()))
 	}
 	request = rollchange.Request{IsWhole: true, Many: true, VotesMayShow: consent.VotesMayShow || p.Plan.VotesMayShow, DifferentPeople: consent.DifferentPeople}
 	request.Join, err = in.roll.Rescaled(in.Decimals, p.Standing.Decimals)
-	return request, err
+	return request, in.Warnings, err
 }
 
 // readingLike finds each column of the first sheet in the later one, by its heading.

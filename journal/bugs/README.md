@@ -88,6 +88,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A restore brought back an outdated return, and hid a lack of quorum](restore-undid-a-count-and-a-quorum.md)
 - [A restore undid whatever nobody had thought to keep](restore-undid-decisions.md)
 - [A restore certified a result that a reset had undone](restore-certified-an-undone-result.md)
+- [Leads in the tools: rounded weights, a stale group, and a reset that was applied twice](leads-in-the-tools.md)
 - [A roll that was made again took the first one's history](second-roll-took-the-firsts-history.md)
 - [After a reset, a certificate named the archive of an undone result](certificate-named-an-undone-archive.md)
 - [A rerun wrote the links of a roll that a reset had closed](rerun-wrote-a-closed-rolls-links.md)

@@ -64,7 +64,7 @@ export function membership(member, name, roll, path, next) {
   const edit = editing(terms, "terms");
   const change = async () => {
     if (!terms.weight.trim() && terms.group === had) throw new Problem("That changes nothing, so their link stays. Give another weight or group.");
-    await api("PUT", `${path}/member`, { ...terms, group: terms.group === had ? member.group : terms.group });
+    await api("PUT", `${path}/member`, { ...terms, group: terms.group === had ? "" : terms.group }); // a colleague may have changed it since
     closeDialog();
     return `That is changed, and the old link ${(await endingOf(roll)).outcome}. ${await next()}`;
   };

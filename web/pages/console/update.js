@@ -1,13 +1,13 @@
 // Bringing a standing roll up to date with a later export of its members.
 
-import { facts, h, quoted } from "../common/dom.js";
+import { facts, h, notice, quoted } from "../common/dom.js";
 import { number } from "../explorer/format.js";
 import { api } from "./api.js";
 import { button, closeDialog, confirm, dialog, editing, filePicker } from "./controls.js";
 import { endingOf } from "./ending.js";
 
 /** @import { Roll } from "./standing.js" */
-/** @typedef {{joined: number, left: number, renewed: number, updated?: number, revision: number, joining?: string[], leaving?: string[], renewing?: string[]}} Update */
+/** @typedef {{joined: number, left: number, renewed: number, updated?: number, revision: number, joining?: string[], leaving?: string[], renewing?: string[], warnings?: string[]}} Update */
 
 /** @type {(title: string, all: number, names?: string[] | null) => unknown} */
 const some = (title, all, names) => names && h("details", h("summary", title), h("p.small", quoted(names.join("; ")), all > names.length && `; and ${number(all - names.length)} more`));
@@ -21,12 +21,13 @@ export function updateButton(roll, path) {
     const send = (file, more) => api("POST", `${path}/update?${new URLSearchParams(/** @type {any} */ ({ ...consent, ...more }))}`, file);
     /** @param {File} file */
     const preview = async (file) => {
-      const { joined, left, renewed, updated = 0, revision, joining, leaving, renewing } = await send(file);
+      const { joined, left, renewed, updated = 0, revision, joining, leaving, renewing, warnings } = await send(file);
       if (joined + left + renewed + updated === 0) {
         closeDialog();
-        return "The roll has just these members already.";
+        return ["The roll has just these members already.", ...(warnings ?? [])].join(" ");
       }
       return confirm("Update the roll?", [
+        warnings?.map((warning) => notice("warn", "Check this first", warning)),
         facts(["Join", number(joined)], ["Leave", number(left)], ["Get a new link", number(renewed)], ["Keep their link, with new details", number(updated)]),
         some("Who joins", joined, joining), some("Who leaves", left, leaving), some("Who gets a new link", renewed, renewing),
         left + renewed > 0 && (await endingOf(roll)).warning,
