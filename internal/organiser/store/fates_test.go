@@ -27,7 +27,7 @@ const (
 	checkedFields = "Election.Paper Election.PaperOutdated"
 	// Package backup adds the console's to the backup's.
 	mergedFields = `Poll.Admitted State.Issuing State.Recalled State.Replaced State.Corrected
-		Standing.Members Standing.Amendment Standing.Former Standing.ProxiesEndMs Standing.HistoryFrom Standing.HistoryTo`
+		Standing.Members Standing.Amendment Standing.Former Standing.ProxiesEndMs Standing.HistoryFrom Standing.HistoryTo Standing.BeforeGap`
 	// The desk reads these from the network or the disk again, or asks the organiser.
 	relearntFields = `Poll.Request Poll.Record Poll.Batches Poll.Sites Poll.SitesAsOf Poll.ResetMs Poll.NextLeaf Poll.Marked Poll.Notes Poll.Released Poll.Called
 		Public.Number Public.HasResult Public.Archive Public.Trouble Public.MailTrouble Public.Notice Public.CallbackTrouble
