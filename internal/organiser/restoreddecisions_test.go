@@ -91,6 +91,7 @@ func TestARestoreTakesTheLaterOfEachDecision(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			twoComputers(t, func(o, _ *office) {
+				o.sql(age)
 				none := o.backedUp()
 				o.decide(1)
 				o.sql(age)
