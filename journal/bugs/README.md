@@ -810,6 +810,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A vote got the receipt of a motion that had ended](old-receipt-for-a-new-motion.md)
 - [The module closed only some of an election's contests](module-closed-half-an-election.md)
 - [The module took an election from an old list](module-took-an-old-election.md)
+- [Beside a dead gateway, the module never confirmed a guess at a slow one](module-never-confirmed-a-guess.md)
 
 ## Reviews of the fixes
 

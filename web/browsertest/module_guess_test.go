@@ -44,3 +44,25 @@ func TestTheModuleCastsNothingInAnElectionThatAnOldListMadeItGuess(t *testing.T)
 		answerFor = () => undefined;
 		for (const place of [1, 2, 3]) assert.equal(await vote(place, { poll: board }), board, "nothing was cast before");`)
 }
+
+// Whoever asks two gateways passes over one that takes 5 s longer than the other's failure.
+func TestTheModuleConfirmsAGuessAtASlowGatewayBesideADeadOne(t *testing.T) {
+	inBrowser(t)
+	n := startNetwork(t, "toy", 3, 2)
+	n.organise(t, n.gateway, false, fmt.Sprintf(moduleVoters, n.Genesis.ID())+`
+		const voters = [{}, {}, {}];
+		const roll = await organiser.roll(await organiser.createRoll({ voters }));
+		const { polls: [board] } = await roll.createElection({ ...shared, title: "Board", voters, contests: [{ title: "Chair", questions: [{ options: ["Ada", "Bram"], seats: 1 }] }] }, { save() {} });
+
+		const sound = fetch;
+		let lists = 0;
+		globalThis.fetch = async (url, options) => {
+			if (!url.includes("GetAgenda")) return sound(url, options);
+			if (!url.startsWith(given)) throw new TypeError("fetch failed");
+			if (lists++ > 0) await new Promise((resolve) => setTimeout(resolve, 7000));
+			return sound(url, options);
+		};
+		const election = await network.election(roll.issue(0, {}).pass);
+		const [ballot] = await election.makeBallots([[[0]]]);
+		assert.equal((await network.cast(ballot.seal(), { signal: AbortSignal.timeout(100_000) })).poll, board);`)
+}

@@ -176,7 +176,10 @@ export class Programme {
   /** @type {(guessed: Held, signal?: AbortSignal) => Promise<boolean>} */
   async #lookForRivals(guessed, signal) {
     FOR_PROGRAMS: {
-      const lists = await this.#source.hearTwo((call) => freshListFrom(call, this.#voter.poll), { signal });
+      const ask = (/** @type {Call} */ call) => freshListFrom(call, this.#voter.poll);
+      const lists = await this.#source.hearTwo(ask, { signal });
+      // That passes over a slow gateway, which may be the only one that is left. So a ballot that waits goes by any.
+      if (lists.length === 0 && signal) await this.#source.read(ask, { signal }).then((items) => lists.push(items), () => {});
       // A liar could list a poll that does not exist.
       const each = await Promise.all(lists.map((items) => once((options) => this.#openIn(items, options), signal).catch(() => undefined)));
       this.#onlyOf([...new Set([guessed, ...each.flatMap((open) => open ?? [])])]);
