@@ -342,3 +342,7 @@ Up to 1,024 connections are now buffered as trunks, and not 256. That gain was n
 
 **What is left.** The large poll's shard must average 4,000 a second from 70 s to the seal, also while a keeper is dead and nothing can be passed over. The memory is still a cliff, only four times further off.
 In three of four gateways at 185 s, 30 to 70 requests were waiting for the desk's lock, and a quarter of each machine was idle.
+
+## Version 4.1, again
+
+**The question, written before the cluster.** The four causes above were mended on models and small networks. Do those mends hold at full size, so that no owed voter is lost? If not, what fills first? The machines are the same again.
