@@ -811,6 +811,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [The module closed only some of an election's contests](module-closed-half-an-election.md)
 - [The module took an election from an old list](module-took-an-old-election.md)
 - [Beside a dead gateway, the module never confirmed a guess at a slow one](module-never-confirmed-a-guess.md)
+- [One liar could make the module refuse every member who named no poll](liar-made-a-rival-of-an-ended-election.md)
 
 ## Reviews of the fixes
 

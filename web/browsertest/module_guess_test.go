@@ -66,3 +66,31 @@ func TestTheModuleConfirmsAGuessAtASlowGatewayBesideADeadOne(t *testing.T) {
 		const [ballot] = await election.makeBallots([[[0]]]);
 		assert.equal((await network.cast(ballot.seal(), { signal: AbortSignal.timeout(100_000) })).poll, board);`)
 }
+
+func TestALiarCannotMakeAnEndedElectionTheRivalOfTheModulesGuess(t *testing.T) {
+	inBrowser(t)
+	n := startNetwork(t, "toy", 3, 2)
+	n.organise(t, n.gateway, false, fmt.Sprintf(moduleVoters, n.Genesis.ID())+`
+		const voters = [{}, {}, {}];
+		const roll = await organiser.roll(await organiser.createRoll({ voters }));
+		const launch = (title) => roll.createElection({ ...shared, title, voters, contests: [{ title: title + " chair", questions: [{ options: ["Ada", "Bram"], seats: 1 }] }] }, { save() {} });
+		const vote = async () => {
+			const [ballot] = await (await network.election(roll.issue(0, {}).pass)).makeBallots([[[0]]]);
+			return (await network.cast(ballot.seal())).poll;
+		};
+
+		const sound = fetch;
+		let earlier;
+		globalThis.fetch = async (url, options) => {
+			const response = await sound(url, options);
+			if (!url.includes("GetAgenda")) return response;
+			earlier ??= await response.clone().json();
+			return url.startsWith(given) ? response : Response.json(earlier);
+		};
+		const past = await launch("Last year");
+		await vote();
+		await (await organiser.election(past.polls[0])).close();
+		while ((await network.poll(past.polls[0])).stage !== "Complete") await new Promise((resolve) => setTimeout(resolve, 100));
+		const { polls: [present] } = await launch("This year");
+		assert.equal(await vote(), present);`)
+}

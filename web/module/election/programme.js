@@ -182,7 +182,9 @@ export class Programme {
       if (lists.length === 0 && signal) await this.#source.read(ask, { signal }).then((items) => lists.push(items), () => {});
       // A liar could list a poll that does not exist.
       const each = await Promise.all(lists.map((items) => once((options) => this.#openIn(items, options), signal).catch(() => undefined)));
-      this.#onlyOf([...new Set([guessed, ...each.flatMap((open) => open ?? [])])]);
+      // Or one that has ended, as if it were open.
+      const isRival = (/** @type {Held} */ { election }) => [...this.#known.values()].some((known) => known.election === election && !hasEnded(known.poll));
+      this.#onlyOf([...new Set([guessed, ...each.flatMap((open) => open ?? []).filter(isRival)])]);
       return each.some(Boolean);
     }
   }
