@@ -346,3 +346,46 @@ In three of four gateways at 185 s, 30 to 70 requests were waiting for the desk'
 ## Version 4.1, again
 
 **The question, written before the cluster.** The four causes above were mended on models and small networks. Do those mends hold at full size, so that no owed voter is lost? If not, what fills first? The machines are the same again.
+
+**It passed.** It ran once, at 5c6e59c4, on 1,504 cores for 280 core-hours. All 601 polls completed, 7,777,342 of 7,779,021 voters had receipts, and no owed voter was lost.
+The 1,661 who were lost began in the last 0.1 s, and each of their results warned. So did 90 that had lost nobody. The lab began 18 more after their close. Four polls were audited in full, and passed.
+
+| | |
+|---|---|
+| It took | 206.8 s, to the last checked tally |
+| The limit | the 200 s in which the voters come, and 0.7 s of round trips |
+| Receipts: the best ten seconds | 57,006 a second |
+| Receipt wait outside the largest poll: median, p99, worst | 0.9, 3.5, 25 s |
+| Receipt wait in all polls: p99, worst | 48, 93 s |
+
+| Seconds after the close | Half of the polls | 90% | The last |
+|---|--:|--:|--:|
+| Seal | 1.09 | 1.70 | 5.74 |
+| Total | 1.72 | 2.00 | 6.02 |
+| Shares | 2.55 | 2.90 | 6.48 |
+| Checked tally | 2.86 | 3.32 | 6.81 |
+
+| Share of their cores, until 182 s, when 90% of the receipts had come | Computing | Sending | On disk | Taken by the host | Waiting | The busiest machine |
+|---|--:|--:|--:|--:|--:|--:|
+| Gateways | 18 | 19 | 0 | 6 | 57 | 64 |
+| Boxes | 12 | 14 | 1 | 6 | 69 | 65 |
+| Replicas | 19 | 13 | 0 | 6 | 61 | 45 |
+| Voters | 26 | 10 | 0 | 6 | 59 | 88 |
+
+Windows are the median gateway's, as size and use. Stubs are 32 times that gateway's.
+
+| Seconds | Stubs a second | The busiest shard's window | A usual shard's |
+|---|--:|--:|--:|
+| 40 to 70 | 350 | 161; 4 | 256; 39 |
+| 70 to 100 | 30,000 | 282; 258 | 256; 46 |
+| 100 to 120 | 48,000 | 249; 232 | 327; 48 |
+| 120 to 150 | 41,000 | 307; 281 | 327; 46 |
+| 150 to 165 | 48,000 | 274; 202 | 438; 62 |
+| 165 to 180 | 86,000 | 423; 5 | 452; 41 |
+| 180 to 200 | 103,000 | 423; 3 | 452; 42 |
+
+**One shard set the pace, and neither the replicas nor the other windows.** From 70 s its window was full, as the large poll's spike was more than it could take. That backlog was gone by 172 s, just as voters begin to hurry. The other shards used a fifth of their windows or less, and these grew where they had fallen to half.
+
+**The last were last** because their seals waited, for up to 5.7 s. Half of the last tenth were of the shard whose box had been paused.
+
+**What one run does not show.** Hosts took 6% on average, against 4 to 8% before, but we did not look for a box as starved as last time. The backlog cleared with little to spare, so a slower box in that shard could still lose voters. A killed replica took 22 and 33 s to be level again.
