@@ -949,6 +949,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [An operator exited when a loss undid its rejoining, or its raised stake](loss-undoes-a-stake.md)
 - [Nodes with `ledgers` never found a replica that had moved back](replica-moves-back.md)
 - [One death as a handover begins stops the ledger](death-in-a-handover.md) (open for rosters of three)
+- [A handover's token trusted the silence of version 4.0](token-beside-version-4.0.md)
 - [A machine's memory let an old disk through the gate](memory-vouches-for-an-old-disk.md)
 - [Touching a replica's own mark declared nothing](touch-declared-nothing.md)
 - [A new network never opened if most of its folders were copied](founding-copies-never-opened.md)

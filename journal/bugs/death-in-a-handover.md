@@ -11,7 +11,7 @@ If a peer is silent for 300 ms, a holder makes do with the answers of a majority
 
 A token says only that this disk has forgotten nothing. The machine may have been paused and replaced, so it is void unless all of these hold:
 
-- A majority of clocks each put its last entry under 10 s ago.
+- A majority of clocks each put its last entry under 10 s ago. [Peers of version 4.0 do not count](token-beside-version-4.0.md).
 - No peer has heard another process of that replica in the era.
 - No peer has served in the era.
 

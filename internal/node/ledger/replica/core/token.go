@@ -16,6 +16,7 @@ import (
 //   - A majority of clocks must each put the last applied entry under tokenLife ago. A paused machine's own may be behind.
 //   - No peer may have met another process of this replica, or have served in the era. Whoever let a replacement
 //     in includes one of any majority, so only a peer that has restarted since could fail to say so.
+//     A peer of version 4.0 never says that it has met another, so it is no part of that majority.
 
 const tokenLife = 10 * time.Second
 
@@ -52,8 +53,8 @@ func (n *Node) tokenSuffices() bool {
 		timely++
 	}
 	for peer := range n.peers {
-		r := n.clock.readings[peer]
-		if n.gate.answers[peer] != nil && n.now.Mono < r.expires && r.high+int64(n.now.Mono) < n.tokenEnds {
+		r, runs40 := n.clock.readings[peer], n.members[peer].hasty
+		if n.gate.answers[peer] != nil && !runs40 && n.now.Mono < r.expires && r.high+int64(n.now.Mono) < n.tokenEnds {
 			timely++
 		}
 	}

@@ -55,10 +55,12 @@ func TestAPausedMachineThatWakesAfterItsReplacementForksNothing(t *testing.T) {
 		pause        time.Duration
 		peersRestart bool
 		peersServed  bool
+		peersRun40   bool
 	}{
 		"late":                            {pause: tokenLife, peersRestart: true},
 		"soon, to peers that met it":      {},
 		"soon, to peers that have served": {peersRestart: true, peersServed: true},
+		"soon, to peers of version 4.0":   {peersRun40: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			playSizes(t, []size{{3, 4}, {3, 5}}, func(w *world) {
@@ -98,6 +100,9 @@ func TestAPausedMachineThatWakesAfterItsReplacementForksNothing(t *testing.T) {
 					if m.boot(); !test.peersServed {
 						m.node.cfg.Served = false
 					}
+				}
+				if test.peersRun40 {
+					w.runVersion40(w.machines[1:]...)
 				}
 				A.floor, A.token, A.skew, w.gateway = heldFloor, true, pausedAt-w.now, nil
 				A.boot()

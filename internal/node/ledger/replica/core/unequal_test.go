@@ -69,6 +69,7 @@ func TestSimulationOfUnequalDisksAndLinks(t *testing.T) {
 }
 
 // runVersion40 has some machines stand again while votes are being written for them, and say nothing of that in their pongs.
+// Nor do they say that they have met another process of a peer.
 func (w *world) runVersion40(old ...*machine) {
 	w.tamper = func(m *machine) {
 		if slices.Contains(old, m) {
@@ -78,6 +79,9 @@ func (w *world) runVersion40(old ...*machine) {
 	w.intercept = func(m Message) bool {
 		if pong := m.Control.GetPong(); pong != nil && slices.Contains(old, w.machines[m.From]) {
 			pong.KeepsTerm = false
+		}
+		if status := m.Control.GetStatus(); status != nil && slices.Contains(old, w.machines[m.From]) {
+			status.MetAnother = false
 		}
 		return false
 	}
