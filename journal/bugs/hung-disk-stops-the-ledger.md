@@ -14,3 +14,6 @@ its log, its database, its blobs or its floor, or whose loop has stood that long
 **Test.** `TestALeaderWithAHungDiskIsReplacedWhileReplicasRead`, `TestAReplicaWhoseDiskHangsSaysSoAndTheRestGoOn` and `TestSimulationOfDisksThatHang` in `replica/core`, and `TestALeaderWhoseBlobsHangSaysSoAndHandsOver` in `replica`.
 On real processes: `go test ./internal/node/ledger ./internal/node/operator -run 'DiskHangs'`, which are `TestTwoReplicasOfThreeServeWhileTheLeadersDiskHangs`,
 with a check of `doctor` added, and `TestAPollCompletesWhileOneFollowersDiskHangs`. In one run of that the key took 162 ms, against 7 s before.
+
+**A failure by chance.** The first of those two made one call, 15 s into the hang, and failed once on crowded cores. Both sound replicas are needed, so a stall of either for 1.2 s costs an election, and a call that meets one is told to try again.
+A pause of 2 s at that moment gave `Unavailable: no leader`. The test now demands another leader within the 15 s, still with no reader or writer, and then repeats a retryable call within the same 20 s.
