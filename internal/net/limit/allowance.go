@@ -233,14 +233,17 @@ func Evicted(ctx context.Context) <-chan struct{} {
 }
 
 // Meter is for a request with no rate that turns out to need one: it is charged that of
-// another allowance. It must be called on the handler's goroutine, before [Reserve].
+// another allowance, and moves to its memory. It must be called on the handler's goroutine, before [Reserve].
 func Meter(ctx context.Context, as *Allowance, deposit int) error {
 	t := ticketOf(ctx)
 	if t == nil {
 		return nil
 	}
 	t.rate, t.waste = as.Rate, as.Waste
-	return t.admit(deposit)
+	if err := t.admit(deposit); err != nil {
+		return err
+	}
+	return t.moveTo(as.Memory)
 }
 
 // Promote moves ctx's request to a budget of those that have proved their right to wait,

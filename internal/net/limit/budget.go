@@ -27,7 +27,8 @@ type Budget struct {
 	owners map[Caller]*owner
 	byHeld owners
 	// hand is the place in byHeld at which [Hold.lookForAPlace] last looked.
-	hand int
+	hand     int
+	shortage shortage
 }
 
 // An owner is a caller that has holds.
@@ -134,6 +135,7 @@ func (h *Hold) grow(amount int, seize bool, rival func(amount int) *Hold) bool {
 		if victim == nil {
 			break
 		}
+		victim.noteLoss()
 		victim.remove()
 		victim.owner.leaving++
 		evicted = append(evicted, victim)
@@ -141,6 +143,8 @@ func (h *Hold) grow(amount int, seize bool, rival func(amount int) *Hold) bool {
 	grown := may() && h.fits(amount)
 	if grown {
 		h.add(amount)
+	} else if h.element != nil {
+		h.noteLoss()
 	}
 	b.mu.Unlock()
 	for _, victim := range evicted {
@@ -181,6 +185,12 @@ func (h *Hold) anyRival(amount int) *Hold {
 		most = h.owner
 	}
 	return most.oldest()
+}
+
+func (h *Hold) held() int {
+	h.budget.mu.Lock()
+	defer h.budget.mu.Unlock()
+	return h.amount
 }
 
 // Shrink gives back part of the hold.

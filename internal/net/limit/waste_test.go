@@ -64,3 +64,33 @@ func TestEvictionIsToldApartFromHangingUp(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEvictedReplyOfKnownSizeWastesNoMoreThanThat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := &Allowance{Memory: NewBudget(1<<20, 1<<20), Rate: NewRate(1<<20, 1<<20), Waste: NewRate(PerRequest, PerRequest)}
+		a.Serve(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", nil), at(1), Route{
+			Deposit: 100 * Bulky,
+			Serve: func(w http.ResponseWriter, r *http.Request, _ []byte) {
+				Reserve(r.Context(), 50)
+				ticketOf(r.Context()).evict()
+				w.Write(make([]byte, 50))
+			},
+		})
+		if wait := a.Waste.Take(at(1), 0); wait > 0 {
+			t.Errorf("for a few bytes its caller is barred for %v", wait)
+		}
+	})
+}
+
+func TestAMeteredRequestLeavesItsMemoryToThoseWithNoRate(t *testing.T) {
+	free, metered := &Allowance{Memory: NewBudget(1<<20, 1<<20)}, &Allowance{Memory: NewBudget(1<<20, 1<<20)}
+	free.Serve(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", nil), at(1), Route{Serve: func(_ http.ResponseWriter, r *http.Request, _ []byte) {
+		held := free.Memory.Used()
+		if err := Meter(r.Context(), metered, 0); err != nil || free.Memory.Used() != 0 || metered.Memory.Used() != held {
+			t.Errorf("of %d bytes, %d have stayed and %d have moved: %v", held, free.Memory.Used(), metered.Memory.Used(), err)
+		}
+	}})
+	if metered.Memory.Used() != 0 {
+		t.Error("it has kept memory after its end")
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
@@ -41,11 +42,12 @@ type limits struct {
 	// Ballots have no rate, and wait for no processor. One that is false costs about as
 	// much to check as it did to receive.
 	uploads, stubs, knocks, pages, calls, watches, agendas *limit.Allowance
-	// These two are calls, and share their memory. Downloads have a rate of their own, so
-	// that whoever is over their share of it can still ask and write. Polls have none.
-	downloads, polls *limit.Allowance
-	// blobs are downloads with no rate, until one turns out not to be the details of a poll that is kept.
-	blobs *limit.Allowance
+	// Downloads are calls, and share their memory. They have a rate of their own, so
+	// that whoever is over their share of it can still ask and write.
+	downloads *limit.Allowance
+	// A voter opens a poll with these two, which have no rate, and memory that no call which waits for the keepers can fill.
+	// One that turns out to ask for anything else becomes a call or a download.
+	polls, blobs *limit.Allowance
 	// shares are downloads that wait, and so have memory of their own.
 	shares *limit.Allowance
 	// inLine holds the requests of voters whose passes have been checked.
@@ -63,7 +65,7 @@ func newLimits(config Config) *limits {
 		}
 		return limit.NewRate(part*config.Rate*limit.PerRequest, part*config.Rate*limit.PerRequest)
 	}
-	queue, forCalls := limit.NewQueue(), whole(callMemory)
+	queue, forCalls, forOpening := limit.NewQueue(), whole(callMemory), whole(callMemory)
 	l := &limits{
 		header:  config.ClientHeader,
 		input:   limit.NewInput(queue),
@@ -75,7 +77,7 @@ func newLimits(config Config) *limits {
 		pages:     &limit.Allowance{Name: "this gateway's pages", Memory: whole(128 * mib)},
 		calls:     &limit.Allowance{Name: "calls to this gateway", Memory: forCalls, Rate: rate(1), Queue: queue, Lane: limit.NewSparingLane(costlyCalls)},
 		downloads: &limit.Allowance{Name: "downloads from this gateway", Memory: forCalls, Rate: rate(1), Waste: rate(0.25), Queue: queue, Lane: limit.NewSparingLane(costlyCalls)},
-		polls:     &limit.Allowance{Name: "calls to this gateway", Memory: forCalls, Queue: queue},
+		polls:     &limit.Allowance{Name: "calls to this gateway", Memory: forOpening, Queue: queue},
 		watches:   &limit.Allowance{Name: "watches at this gateway", Memory: whole(watchMemory), Rate: rate(1), Queue: queue},
 		// A whole meeting asks from one address, and costs no replica anything. The memory is full at half of the public's connections.
 		agendas: &limit.Allowance{Name: "pages that wait for a poll", Memory: whole(128 * mib), Queue: queue},
@@ -84,7 +86,7 @@ func newLimits(config Config) *limits {
 
 		lobby: whole(8192), public: whole(8192), voters: whole(16384),
 	}
-	l.blobs = &limit.Allowance{Name: l.downloads.Name, Memory: forCalls, Queue: queue, Lane: l.downloads.Lane}
+	l.blobs = &limit.Allowance{Name: l.downloads.Name, Memory: forOpening, Queue: queue, Lane: l.downloads.Lane}
 	l.shares = &limit.Allowance{Name: "waits for polls' shares", Memory: whole(callMemory / 2), Rate: l.downloads.Rate, Waste: l.downloads.Waste, Queue: queue}
 	l.input.Proxied = config.ClientHeader != ""
 	return l
@@ -105,6 +107,16 @@ func (l *limits) listen(inner net.Listener, isTLS bool, isMoot func(stub []byte)
 		limit.FitDescriptors(l.public, l.voters)
 	}
 	return limit.ListenWith(inner, l.public, l.input)
+}
+
+// takeDelay is [limit.Input.TakeDelay], and also counts the second that a voter loses when there is no memory for their request.
+// While the gateway is out of touch, calls fill theirs with voters who have tickets, and any look-up that fails is noted by itself.
+func (l *limits) takeDelay(busy time.Duration, inTouch bool) (delay time.Duration, turnedAway bool) {
+	delay, turnedAway = l.input.TakeDelay(busy)
+	if l.pages.Memory.IsShort() || l.agendas.Memory.IsShort() || l.polls.Memory.IsShort() || (inTouch && l.calls.Memory.IsShort()) {
+		delay = max(delay, time.Second)
+	}
+	return delay, turnedAway
 }
 
 func (l *limits) refused() float64 {
