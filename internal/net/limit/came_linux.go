@@ -22,6 +22,11 @@ func hasHungUp(conn net.Conn) bool {
 	return state == unix.BPF_TCP_CLOSE_WAIT || state == unix.BPF_TCP_CLOSE
 }
 
+// RoundTrip returns the kernel's measure of a connection's, which no wait for a processor lengthens. It is zero if the kernel does not say.
+func RoundTrip(conn net.Conn) time.Duration {
+	return time.Duration(infoOf(conn).Rtt) * time.Microsecond
+}
+
 // infoOf returns the zero value if the kernel does not say.
 func infoOf(conn net.Conn) (info unix.TCPInfo) {
 	if tcp, ok := conn.(*net.TCPConn); ok {

@@ -12,3 +12,6 @@ func lastCame(net.Conn) time.Time { return time.Now() }
 
 // hasHungUp cannot tell without reading.
 func hasHungUp(net.Conn) bool { return false }
+
+// RoundTrip is zero, since this kernel does not say.
+func RoundTrip(net.Conn) time.Duration { return 0 }

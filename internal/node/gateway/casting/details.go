@@ -133,6 +133,7 @@ func (p *Path) Details(hash []byte) []byte {
 	}
 	blob, polls := p.polls.servedDetails(detailsHash(hash))
 	if blob != nil {
+		p.demand.note(detailsHash(hash), len(blob))
 		return blob
 	}
 	for id := range polls { // they made room for others, and are in use again
