@@ -174,6 +174,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Boxes that restarted in a large close dropped their line, and most polls failed](restarted-boxes-drop-their-line.md)
 - [Confirmations at a far gateway kept voters from opening their polls, with no warning](confirmations-kept-voters-from-opening.md)
 - [A link that was full of members' pictures lost voters, and the result was clean](full-link-lost-voters.md)
+- [An operator that was starved of processors said that its disk hung](starved-operator-blames-its-disk.md)
 - [An election's pictures ran into the rate for downloads, and timely members were late](pictures-ran-into-the-rate.md)
 - [Behind a slow proxy everybody had room, and uploads kept stubs from their dates](room-for-all-behind-a-slow-proxy.md)
 - [A voter whose clock was slow waited at hung gateways until the close had passed](slow-clock-waits-at-hung-gateways.md)
