@@ -149,7 +149,10 @@ func (k knocker) isLinkFull(ctx context.Context, usual dialTimes, needed int) bo
 	witnesses := keepers.Relayed.Pool.Len() - keepers.Era.Network.Signers + 1
 	go func() { signs <- k.hasQueue(ctx, usual, witnesses) }()
 	go func() { signs <- k.isShareSmall(ctx, keepers, witnesses, needed) }()
-	return <-signs || <-signs
+	if <-signs {
+		return true
+	}
+	return <-signs
 }
 
 // isShareSmall is for a link that gives each connection its turn, and so keeps no dial waiting.
