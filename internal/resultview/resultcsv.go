@@ -52,6 +52,9 @@ func (v Result) sheet() (sheet resultSheet) {
 	} else if v.Paper != nil {
 		sheet.labels = append(sheet.labels, "counted", "proved")
 	}
+	if v.Unproved && v.Paper == nil {
+		sheet.addColumn("proved", "no")
+	}
 	inUTC := func(t time.Time) string { return t.UTC().Format(time.DateTime + " MST") } // so that the file is the same for everybody
 	for i, move := range v.Moves.sentencesWith(inUTC) {
 		sheet.addColumn(fmt.Sprint("move ", i+1), move)
