@@ -21,5 +21,10 @@ func TestTheModuleOpensALockThoughNobodySaysWhetherItIsReleased(t *testing.T) {
 			globalThis.fetch = async (url, options) => (url.includes("/GetRelease") ? answer(options) : trueFetch(url, options));
 			const { locked, questions } = await organiser.wait(id, { signal: AbortSignal.timeout(60_000) });
 			assert.deepEqual([locked, questions[0].winners], [true, ["Bram"]]);
-		}`)
+		}
+		globalThis.fetch = trueFetch;
+		await organiser.release(id);
+		let refusals = 1;
+		globalThis.fetch = async (url, options) => (url.includes("/GetRelease") && refusals-- > 0 ? refusing() : trueFetch(url, options));
+		assert.equal((await organiser.wait(id)).locked, undefined, "one refusal has a public result called locked");`)
 }

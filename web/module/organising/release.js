@@ -44,15 +44,21 @@ const releasePatienceMs = 4000;
 /**
  * Takes a GetRelease that gets no answer for one that shows none. Any replica can show a release, but to say that there
  * is none takes a ledger that can write. The organiser's key gives the same pad either way.
- * @type {(call: Call) => Call}
+ * A refusal counts only once that time has passed since the first question, or one hitch would have a public result called locked.
+ * @type {() => (call: Call) => Call}
  */
-const impatient = (call) => (method, ...rest) => {
-  if (method !== "GetRelease") return call(method, ...rest);
-  return new Promise((resolve, reject) => {
-    const timer = setTimeout(resolve, releasePatienceMs, {});
-    call(method, ...rest).then(resolve, (error) => (error.reason === "Unavailable" ? resolve({}) : reject(error))).finally(() => clearTimeout(timer));
-  });
-};
+function impatience() {
+  let endsMs = Infinity;
+  return (call) => (method, ...rest) => {
+    if (method !== "GetRelease") return call(method, ...rest);
+    endsMs = Math.min(endsMs, performance.now() + releasePatienceMs);
+    return new Promise((resolve, reject) => {
+      const timer = setTimeout(resolve, releasePatienceMs, {});
+      const refused = (/** @type {Refusal} */ error) => (error.reason === "Unavailable" && performance.now() >= endsMs ? resolve({}) : reject(error));
+      call(method, ...rest).then(resolve, refused).finally(() => clearTimeout(timer));
+    });
+  };
+}
 
 /**
  * Returns a complete poll's release: the one that is logged, or else the one that its organiser's key gives. It sends nothing secret.
@@ -61,6 +67,7 @@ const impatient = (call) => (method, ...rest) => {
  */
 async function ownRelease(writer, id, secret, options) {
   const { evidence } = writer.network;
+  const impatient = impatience();
   /** @type {{release?: Uint8Array, lock?: Lock}} */
   const { release, lock } = await writer.read(async (call) => {
     const record = await endedFrom(call, evidence, id);
