@@ -815,11 +815,14 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [The module took an election from an old list](module-took-an-old-election.md)
 - [Beside a dead gateway, the module never confirmed a guess at a slow one](module-never-confirmed-a-guess.md)
 - [One liar could make the module refuse every member who named no poll](liar-made-a-rival-of-an-ended-election.md)
+- [The CSV of an unproved result was that of a proved one](unproved-csv-looked-proved.md)
+- [One refusal had the module call a released result locked](one-refusal-made-a-result-locked.md)
 
 ## Reviews of the fixes
 
 Each is by somebody who had not written the fix, and who tried to break it.
 
+- [Review of the boxes' store and the seal in version 4.1](review-of-the-boxes-store.md)
 - [Review of the gateways' and the voters' clients' fixes in version 4.1](review-of-gateways-and-voters-clients.md)
 - [A review of pauses, dates and the drain](review-of-the-seal-under-overload.md)
 - [A review of the keyring's locks, parents fetched together, and replacing a party](review-of-the-keyring-and-replacements.md)
