@@ -1059,3 +1059,4 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Polls failed in bulk on too few processors](polls-fail-in-bulk-on-too-few-processors.md)
 - [The sorter lost lawful requests, and could be made to keep memory](sorter-and-other-clients.md)
 - [A review of stubs that wait aside](review-of-stubs-that-wait-aside.md)
+- [A review of the gateways' own TLS, and of voters' guesses and haste](review-of-the-gateways-own-tls.md)
