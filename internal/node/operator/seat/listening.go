@@ -104,7 +104,7 @@ func (s *Seat) nextListen() Kind {
 		return 0
 	case s.needsBox():
 		return Listen
-	case s.ear.stood:
+	case s.ear.stood || s.isFarBack():
 		return 0
 	}
 	if s.ear.at.IsZero() {

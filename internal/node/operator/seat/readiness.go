@@ -57,6 +57,11 @@ func (s *Seat) shouldBePrepared() bool {
 	if rank >= s.firstToGo() {
 		return false
 	}
+	// From the close, the processors are left to the polls whose turn it is. This one's may never come.
+	if !s.round.done[Prepare] && s.config.Rush != nil && s.reached(s.deadline()) && s.config.Rush() && (s.swamped() || s.isFarBack()) {
+		s.pressed = true
+		return false
+	}
 	// A swamped ledger gains nothing from a quick share, and voters may need the same processors first. So may
 	// other polls' dealings, which cannot wait for the close as this can.
 	if !r.begun && s.reached(r.at) && (s.swamped() || (s.config.Starved != nil && s.config.Starved())) {
