@@ -10,7 +10,7 @@ A floor of two is no answer by itself. A review showed that polls which only awa
 It is in `box/line/pace.go`.
 
 - **Each halving is a trial.** If polls that were called with half of the places are not a quarter quicker, the places come back, and that time becomes the usual one.
-- **Below the floor** it goes only once polls take 2 s there. It then aims at 1 s, and a round brings it to the width that would have taken that.
+- **Below the floor** it goes only once polls take 2 s there. It then aims at 1 s, or [1.5 s once the shortage is proved](bugs/polls-fail-in-bulk-on-too-few-processors.md#with-a-tenth-of-the-processors-or-seconds-to-decrypt), and a round brings it to the width that would have taken that.
 - **Polls that sat through an outage are not judged.** That is a second with nothing in the log, on a box that is idle, while they wait for the ledger.
 - **Polls whose shares keep coming are not taken for stuck,** though the box is idle. Before, slow members got four times as many polls every 2 s.
 - **Within 1.5 s a poll may take half as long again as is usual,** and not only a quarter.

@@ -134,6 +134,9 @@ func (p *pace) adjust(took time.Duration, places float64, allowed, far time.Dura
 	switch {
 	case p.starved: // after a round, the places are those that would have taken aim
 		aim := max(starvedPace, far, withRoom(p.unqueued))
+		if p.proved { // no trial needs it to be narrower, and more polls share each batch
+			aim = max(aim, ample)
+		}
 		change, least = min(float64(aim)/float64(took+1)-1, 1), narrowest
 	case p.openWide(took, far):
 		return

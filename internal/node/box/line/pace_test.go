@@ -1,6 +1,7 @@
 package line
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -17,13 +18,15 @@ type shard struct {
 	election time.Duration
 	// roundTrip, if set, is told to the line, and settles its first places for four processors.
 	roundTrip time.Duration
+	// window is from the seals to the deadline, if that is not a minute.
+	window time.Duration
 }
 
 func always(way time.Duration) func(uint64, time.Duration) time.Duration {
 	return func(uint64, time.Duration) time.Duration { return way }
 }
 
-// play returns the polls that end within a minute, in order, and when the last of them did.
+// play returns the polls that end in time, in order, and when the last of them did.
 func (s shard) play() (ended []uint64, last time.Duration) {
 	const tick = 10 * time.Millisecond
 	type work struct {
@@ -34,9 +37,15 @@ func (s shard) play() (ended []uint64, last time.Duration) {
 	if s.roundTrip > 0 {
 		s.first = Places(4, s.roundTrip)
 	}
-	l, under := lineOf(s.first, s.polls), []*work{}
+	l, under, window := New(s.first), []*work{}, cmp.Or(s.window, time.Minute)
+	var pushedIn []uint64
+	for id := uint64(1); id <= uint64(s.polls); id++ {
+		if l.Join(id, noon, noon.Add(window)); l.Called(id) {
+			pushedIn = append(pushedIn, id)
+		}
+	}
 	l.SetDistance(s.roundTrip, s.first)
-	for at := time.Duration(0); at < time.Minute && len(ended) < s.polls; at += tick {
+	for at := time.Duration(0); at < window && len(ended) < s.polls; at += tick {
 		now, still := noon.Add(at), s.election > 0 && s.election <= at && at < s.election+2*time.Second
 		if still && at >= s.election+time.Second {
 			l.NoteHoldUp(now)
@@ -44,6 +53,7 @@ func (s shard) play() (ended []uint64, last time.Duration) {
 		}
 		l.NoteLoad(now, s.busy)
 		called, _ := l.Call(now, false)
+		called, pushedIn = append(pushedIn, called...), nil
 		for _, id := range called {
 			under = append(under, &work{id, at, s.way(id, at), 0.5 + float64(id*7%11)/10})
 		}
