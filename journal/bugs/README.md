@@ -12,7 +12,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A voter with a ticket who falls silent early leaves no warning](silent-ticket-holder.md)
 - [A change from another device was lost unwarned](change-from-another-device.md)
 - [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
-- [Bugs of version 4.0 that have had no attempt, and have no test](no-attempt-yet.md)
 - [With most of the stake dead, no poll is sold for three days](dead-stake-stops-new-polls.md)
 - [A true refusal was once called unproved beside a dead gateway](true-refusal-called-unproved.md)
 - [A backlog near a close starves its own ballots](backlog-near-a-close.md)
@@ -1056,6 +1055,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A pass that was refused long before the close left a false warning](refused-pass-left-a-warning.md)
 - [Members' copies through the replicas crowded out the work](copies-through-the-replicas-crowd-out-the-work.md)
 - [Rationed shares waited past their poll's deadline](rationed-shares-outwaited-their-poll.md)
+- [Observers kept slow gateways from recovering](observers-kept-gateways-down.md)
 - [Polls failed in bulk on too few processors](polls-fail-in-bulk-on-too-few-processors.md)
 - [The sorter lost lawful requests, and could be made to keep memory](sorter-and-other-clients.md)
 - [A review of stubs that wait aside](review-of-stubs-that-wait-aside.md)

@@ -21,6 +21,9 @@ import (
 const (
 	// recheckAfterClose replaces recheckAfter once a result is due.
 	recheckAfterClose = 2 * time.Second
+	// The wait is at least restFactor times what the last look took, up to longestRest. Each of thousands
+	// of observers may have one poll, and they would otherwise keep gateways that have become slow from recovering.
+	restFactor, longestRest = 8, 20 * time.Second
 	// maxQuiet is the longest between rechecks while a poll's close is far off.
 	maxQuiet = time.Minute
 )
@@ -45,6 +48,8 @@ type observation struct {
 	// endedByNews is set if the record's end came from a gateway's own reading of the log.
 	endedByNews bool
 	lookedUp    time.Time
+	// restsUntil is the earliest time for the next recheck.
+	restsUntil time.Time
 
 	ahead *headStart // set once begun
 	// sharesBegun is set by the first hint of a share that could be checked.
@@ -131,7 +136,7 @@ func (o *observation) preparingDelay() time.Duration {
 
 // quietPeriod is how long to rely on the stream alone.
 func (o *observation) quietPeriod() time.Duration {
-	quiet := min(max(o.untilClose(), 0)+recheckAfterClose, maxQuiet)
+	quiet := min(max(max(o.untilClose(), 0)+recheckAfterClose, time.Until(o.restsUntil)), maxQuiet)
 	if o.job.Record.GetKeyed() == nil {
 		return min(quiet, client.RecheckAfter)
 	}
@@ -235,7 +240,8 @@ func (o *observation) take(found finding, err error) error {
 }
 
 func (o *observation) find(ctx context.Context, known finding, expected api.Stage, withTotal bool) (finding, error) {
-	c := o.observer.client
+	c, began := o.observer.client, time.Now()
+	defer func() { o.restsUntil = time.Now().Add(min(restFactor*time.Since(began), longestRest)) }()
 	return client.Ask(ctx, c.Client, client.Question[finding]{
 		First:  rand.Uint64(),
 		Urgent: expected >= api.Stage_STAGE_DECRYPTING,
