@@ -375,7 +375,8 @@ func TestALiveAudit(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, devnet.Config{Ledgers: 3, Shards: 1, Gateways: 1, Stakes: devnet.EqualStakes(3)})
 	f := &fixture{network: s.Network, client: s.honest}
-	f.id, _ = s.vote(spec(s.Network, 3, 10, votingTime), make([]uint32, fixtureBallots)...)
+	f.id, _ = s.vote(s.smallPoll(), make([]uint32, fixtureBallots)...)
+	s.close(f.id)
 	s.await(f.id, api.Stage_STAGE_COMPLETE)
 	t.Run("live", func(t *testing.T) {
 		var done int

@@ -18,7 +18,7 @@ import (
 
 func failedWhileDecrypting(t *testing.T) (*site, uint64, *api.Receipt) {
 	s := startSite(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
-	request := spec(s.Network, 3, 10, votingTime)
+	request := s.smallPoll()
 	request.DecryptWindowMs = 20_000
 	id, receipt := s.vote(request, 0, 0)
 
@@ -26,9 +26,10 @@ func failedWhileDecrypting(t *testing.T) (*site, uint64, *api.Receipt) {
 	for _, node := range s.Operators {
 		node.Kill()
 	}
+	closesMs := s.close(id).ClosesMs()
 	s.await(id, api.Stage_STAGE_DECRYPTING)
 	s.Ledgers[0].Kill()
-	time.Sleep(time.Until(time.UnixMilli(request.ClosesMs + request.DecryptWindowMs + 500)))
+	time.Sleep(time.Until(time.UnixMilli(closesMs + request.DecryptWindowMs + 500)))
 	for _, node := range slices.Concat(s.Ledgers, s.Operators) {
 		must(0, node.Start())
 	}
@@ -74,7 +75,8 @@ func TestAGatewayCanCutMilestonesOutOfAFailedPoll(t *testing.T) {
 func TestOneGatewayMakesTheSecondVerifiersQuickCheckFaulty(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, devnet.Config{Gateways: 2, Stakes: devnet.EqualStakes(3)})
-	id, _ := s.vote(spec(s.Network, 3, 10, votingTime), 0, 0)
+	id, _ := s.vote(s.smallPoll(), 0, 0)
+	s.close(id)
 	s.await(id, api.Stage_STAGE_COMPLETE)
 	quick := func(gateways ...string) secondReport {
 		return askSecondVerifier(t, s.GenesisPath, fmt.Sprint(id), "--quick", "--gateway", strings.Join(gateways, ","))
@@ -109,7 +111,8 @@ func TestAGatewayCanPlantAFindingInAnExport(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
 	ctx := t.Context()
-	id, _ := s.vote(spec(s.Network, 3, 10, votingTime), 0, 0)
+	id, _ := s.vote(s.smallPoll(), 0, 0)
+	s.close(id)
 	s.await(id, api.Stage_STAGE_COMPLETE)
 	// The liar keeps today's true proof of the poll. Then the log grows.
 	proof := must(s.honest.Record(ctx, id)).Proof

@@ -14,11 +14,12 @@ import (
 func TestAnAuditThroughADroppedGatewayGetsTheBallots(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, devnet.Config{Gateways: 2, Stakes: devnet.EqualStakes(3)})
-	id, _ := s.vote(spec(s.Network, 3, 10, votingTime), 0, 0)
+	id, _ := s.vote(s.smallPoll(), 0, 0)
 	settings := s.Genesis.Settings
 	dropped := settings.Gateways[0].URL
 	settings.Gateways = settings.Gateways[1:]
 	must(0, s.honest.Amend(t.Context(), devnettest.FirstAmendment(t, s.Network, settings)))
+	s.close(id)
 	s.await(id, api.Stage_STAGE_COMPLETE)
 	time.Sleep(3 * time.Second) // in which the boxes stop serving it
 

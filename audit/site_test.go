@@ -36,9 +36,6 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// votingTime is long enough for a slow machine to make a key and take some votes.
-const votingTime = 25 * time.Second
-
 // A site is an honest network of real processes.
 type site struct {
 	*devnet.Network
@@ -68,6 +65,18 @@ func (s *site) vote(spec *api.JobSpec, groups ...uint32) (id uint64, receipt *ap
 		receipt = must(voting.New(s.honest).Cast(ctx, made.Data))
 	}
 	return id, receipt
+}
+
+// smallPoll stays open until [site.close], however long a slow machine takes to make its key and take its votes.
+func (s *site) smallPoll() *api.JobSpec {
+	request := spec(s.Network, 3, 10, time.Hour)
+	request.EarliestCloseMs = time.Now().UnixMilli()
+	return request
+}
+
+// close has a poll close in some three seconds, and returns its record.
+func (s *site) close(id uint64) *api.Job {
+	return must(organising.New(s.honest).CloseNow(s.t.Context(), s.Treasury, id))
 }
 
 func (s *site) await(id uint64, stage api.Stage) *api.Job {

@@ -28,7 +28,8 @@ func TestTheSecondVerifierRefusesHonestArchives(t *testing.T) {
 	}
 	t.Run("with a stray file, as a file manager leaves", func(t *testing.T) {
 		s := startSite(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
-		id, _ := s.vote(spec(s.Network, 3, 10, votingTime), 0, 0)
+		id, _ := s.vote(s.smallPoll(), 0, 0)
+		s.close(id)
 		s.await(id, api.Stage_STAGE_COMPLETE)
 		unpacked := t.TempDir()
 		must(0, os.CopyFS(unpacked, openZip(must(os.ReadFile(s.export(s.honest, id))))))

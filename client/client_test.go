@@ -47,8 +47,8 @@ func TestFromRequestToResult(t *testing.T) {
 			{Kind: client.Quadratic, Options: options, Max: 5},
 			{Kind: client.Borda, Options: []string{"a", "b", "c"}, Ties: true},
 		},
-		Voters: []client.Voter{{Group: "North"}, {Group: "North"}, {Weight: 2, Group: "South"}},
-		Closes: time.Now().Add(20 * time.Second), Committee: 3, VotesMayShow: true,
+		Voters:        []client.Voter{{Group: "North"}, {Group: "North"}, {Weight: 2, Group: "South"}},
+		EarliestClose: time.Now(), Closes: time.Now().Add(time.Hour), Committee: 3, VotesMayShow: true,
 	})
 	must(err)
 	answers := func(i int) [][]int {
@@ -73,6 +73,7 @@ func TestFromRequestToResult(t *testing.T) {
 	if _, err := network.Vote(t.Context(), links[0], answers(1)...); client.Reason(err) != "AlreadyVoted" {
 		t.Errorf("a second vote gets %v", err)
 	}
+	must(network.CloseEarly(t.Context(), running.Treasury, number))
 	result, err := network.Result(t.Context(), number)
 	must(err)
 	want := client.Tally{Ballots: 3, Questions: []client.Outcome{

@@ -29,13 +29,14 @@ func TestAnElectionAndASurvey(t *testing.T) {
 	network, err := client.Connect(running.GenesisPath, running.GatewayURLs()...)
 	must(err)
 	hold := func(poll client.Poll, ballots ...[][]int) uint64 {
-		poll.Closes, poll.Committee = time.Now().Add(30*time.Second), 3
+		poll.EarliestClose, poll.Closes, poll.Committee = time.Now(), time.Now().Add(time.Hour), 3
 		number, links, err := network.Create(t.Context(), running.Treasury, poll)
 		must(err)
 		for i, answers := range ballots {
 			_, err := network.Vote(t.Context(), links[i], answers...)
 			must(err)
 		}
+		must(network.CloseEarly(t.Context(), running.Treasury, number))
 		return number
 	}
 	const none = client.NoAnswer
