@@ -102,7 +102,7 @@ func TestKnownIssuesAreTheExpectedFailures(t *testing.T) {
 	for _, path := range filesEndingIn(t, "_test.go") {
 		for function := range strings.SplitSeq(prose(t, path), "\nfunc ") {
 			name, _, _ := strings.Cut(function, "(")
-			if strings.Contains(function, "\tif bugtest.Open(t") {
+			if strings.Contains(function, "\tif bugtest.Open(t, ") {
 				open = append(open, name)
 			} else if strings.HasPrefix(name, "TestBug") {
 				t.Errorf("%s: %s is not expected to fail, and only open bugs' tests have such a name", path, name)

@@ -674,6 +674,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A poll's key file stayed on the disk if its sync had failed](secret-left-after-a-failed-sync.md)
 - [After a reset with loss, operators kept the secrets of lost polls and epochs](secrets-of-a-lost-log.md)
 - [Tests passed in CI by being skipped](skips-in-ci.md)
+- [Some checks could not fail](checks-that-could-not-fail.md)
 - [A member that slept through a poll never stood in for it](sleeper-never-stands-in.md)
 - [A batch that took over 30 s to reach its members was sent again for ever](slow-batch-sent-for-ever.md)
 - [A piece that took over 15 s to upload could never be read](slow-piece-never-read.md)

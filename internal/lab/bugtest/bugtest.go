@@ -28,12 +28,15 @@ import (
 //
 // STRICT so lists the open bugs; there is no gain to measure. It is off because CI must pass with them.
 // Turn it on to see one, or to try a fix (journal/bugs/README.md).
-func Open(t *testing.T, message ...string) bool {
+func Open(t *testing.T, message string) bool {
 	t.Helper()
+	shown := regexp.MustCompile(message)
+	if shown.MatchString("") {
+		t.Fatalf("%#q matches any failure; give the message of the bug's own assertion", message)
+	}
 	if os.Getenv("STRICT") == "1" {
 		return false
 	}
-	shown := regexp.MustCompile(strings.Join(message, "|"))
 	var otherFailure []byte
 	for range maxRuns {
 		output, err := alone(t).CombinedOutput()
