@@ -58,7 +58,7 @@ It is of one run at each size, where the stand-ins play three. A test of the sam
 
 We did not trace the three misses. After a restart the likely cause is new connections again. The lone receipt is late by about the 40 ms that a gateway leaves between two stores.
 
-These tests are heavy, and so are not in CI. They take five minutes of CPU, real nodes do not replay exactly, and a surge's seal and tally came within a tenth of their limits.
+[Those with time to spare are now in CI](bugs/checks-that-could-not-fail.md), and the three misses are [an open bug](bugs/whole-nodes-miss-three-limits.md). The rest are heavy. Together they take five minutes of CPU, real nodes do not replay exactly, and a surge's seal and tally came within a tenth of their limits.
 Before they take the stand-ins' place, run them many times, or on the repeatable runtime that `TestSweep` builds.
 
 The five expected failures in the stand-ins' `limits_test.go` were not moved. Nor were the other scenarios of `sim_test.go`, `tickets_test.go`,

@@ -38,6 +38,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [With two of seven parties lost, neither can be replaced](two-lost-parties-cannot-be-replaced.md)
 - [The tally takes three or four round trips more than in version 2](tally-waits-for-the-boxes.md)
 - [Two limits on a receipt are missed by up to a fifth of a second](receipts-past-their-limits.md)
+- [Whole nodes miss three limits on time](whole-nodes-miss-three-limits.md)
 - [Seals come late amid replicas' faults](seals-late-amid-replicas-faults.md)
 - [Old disks open without confirmed writes if no witness is up](old-disks-with-no-witness.md)
 - [A gateway took its own cut for the keepers' silence, and the reverse](gateways-cut-and-silent-keepers.md)

@@ -11,7 +11,8 @@ import (
 )
 
 // These bound keys, receipts, seals and tallies. Time is simulated, so no busy machine can break a limit, and none excuse it.
-// The figures are those of package sim, less the few that real nodes miss (journal/limits-on-real-nodes.md).
+// The figures are those of package sim. The few that real nodes miss are open bugs (journal/limits-on-real-nodes.md).
+// Runs differ, since goroutines that wake together run in any order. So a limit with little to spare is heavy, and the others are in CI.
 
 // sizes are signers and replicas.
 var sizes = [][2]int{{1, 1}, {2, 3}, {3, 5}, {4, 5}, {5, 7}}
@@ -39,7 +40,6 @@ func receiptWait(from float64) func(timedPoll) float64 {
 
 // holdTo plays a schedule at each size, near and far. Every poll must be complete, and within the limits.
 func holdTo(t *testing.T, sizes [][2]int, voters int, change func(*sim.Schedule), limits ...limit) {
-	bugtest.Heavy(t)
 	for seed, size := range sizes {
 		for _, roundTrip := range []float64{0.001, 0.08} {
 			t.Run(fmt.Sprintf("%d of %d at %v ms", size[0], size[1], 1000*roundTrip), func(t *testing.T) {
@@ -93,8 +93,17 @@ func TestLimitsWithNobodyInLine(t *testing.T) {
 	)
 }
 
+func TestBugALoneBallotsReceiptIsLate(t *testing.T) {
+	t.Parallel()
+	if bugtest.Open(t, `a receipt is over its limit`) {
+		return
+	}
+	holdTo(t, sizes[1:2], 1, arriving(workload.Opening), limit{"a receipt", 0.03, 5.5, receiptWait(0)})
+}
+
 func TestLimitsInASurge(t *testing.T) {
 	t.Parallel()
+	bugtest.Heavy(t)
 	holdTo(t, sizes, 300, arriving(workload.Surge),
 		limit{"a receipt", 0.3, 5.5, receiptWait(0)},
 		limit{"the seal", 0.16, 5, sealWait},
@@ -114,12 +123,14 @@ func TestLimitsAfterALeaderFallsSilent(t *testing.T) {
 
 func TestLimitsAfterALeaderFallsSilentAtTheClose(t *testing.T) {
 	t.Parallel()
+	bugtest.Heavy(t)
 	holdTo(t, sizes[1:], 40, with(sim.Fault{At: 6, For: 10, Do: sim.PowerCut, Whom: sim.Leader, Count: 1}), limit{"the tally", 1.36, 23, tallyWait})
 }
 
 // As in the runbook's test, three of seven disks are lost, and one replica is late.
 func TestLimitsAfterATotalOutage(t *testing.T) {
 	t.Parallel()
+	bugtest.Heavy(t)
 	const from, back = 4, 8
 	outage := with(
 		sim.Fault{At: from, For: back - from, Do: sim.PowerCut, Whom: sim.Replicas, Count: 1},
@@ -134,27 +145,38 @@ func TestLimitsAfterATotalOutage(t *testing.T) {
 }
 
 // As in the runbook's test, every node restarts in turn while polls start and close.
-func TestLimitsInARollingRestart(t *testing.T) {
-	t.Parallel()
-	rolling := func(s *sim.Schedule) {
-		const pace = 0.9
-		network, group := s.Workload.Network, s.Workload.Polls[0]
-		s.Workload.Polls = nil
-		for _, kind := range []sim.Fault{{Whom: sim.Gateways, Count: network.Gateways}, {Whom: sim.Members, Count: network.Operators}, {Whom: sim.Replicas, Count: network.Ledgers}} {
-			for i := range kind.Count {
-				at := pace * float64(len(s.Faults))
-				group.Requested, group.Closes = workload.Range{at, at + pace}, workload.Range{6 + at, 6 + at + pace}
-				s.Workload.Polls = append(s.Workload.Polls, group)
-				s.Faults = append(s.Faults, sim.Fault{At: 2 + at, For: 0.1, Do: sim.Kill, Whom: kind.Whom, Count: 1, Number: i + 1})
-			}
+func rollingRestart(s *sim.Schedule) {
+	const pace = 0.9
+	network, group := s.Workload.Network, s.Workload.Polls[0]
+	s.Workload.Polls = nil
+	for _, kind := range []sim.Fault{{Whom: sim.Gateways, Count: network.Gateways}, {Whom: sim.Members, Count: network.Operators}, {Whom: sim.Replicas, Count: network.Ledgers}} {
+		for i := range kind.Count {
+			at := pace * float64(len(s.Faults))
+			group.Requested, group.Closes = workload.Range{at, at + pace}, workload.Range{6 + at, 6 + at + pace}
+			s.Workload.Polls = append(s.Workload.Polls, group)
+			s.Faults = append(s.Faults, sim.Fault{At: 2 + at, For: 0.1, Do: sim.Kill, Whom: kind.Whom, Count: 1, Number: i + 1})
 		}
 	}
-	holdTo(t, sizes[4:], 6, rolling, limit{"a key", 0.4, 20, keyWait})
+}
+
+func TestLimitsInARollingRestart(t *testing.T) {
+	t.Parallel()
+	bugtest.Heavy(t)
+	holdTo(t, sizes[4:], 6, rollingRestart, limit{"a key", 0.4, 20, keyWait})
+}
+
+func TestBugARollingRestartDelaysReceiptsAndTallies(t *testing.T) {
+	t.Parallel()
+	if bugtest.Open(t, `(a receipt|the tally) is over its limit`) {
+		return
+	}
+	holdTo(t, sizes[4:], 6, rollingRestart, limit{"a receipt", 0.5, 9, receiptWait(0)}, limit{"the tally", 0.86, 23.5, tallyWait})
 }
 
 // The first leader wakes to the second's old heartbeats.
 func TestLimitsWhenAPausedLeaderRestoresTheQuorum(t *testing.T) {
 	t.Parallel()
+	bugtest.Heavy(t)
 	const back = 13
 	holdTo(t, sizes[1:2], 10, func(s *sim.Schedule) {
 		with(sim.Fault{At: 3, For: back - 3, Do: sim.Pause, Whom: sim.Leader, Count: 1}, sim.Fault{At: 4.5, For: 20, Do: sim.Pause, Whom: sim.Leader, Count: 1})(s)
@@ -217,6 +239,7 @@ func TestALoneReplicaSealsWithNoGatewayLeft(t *testing.T) {
 // A replica returns, and another loses its power between answering it and listing its blobs.
 func TestAPeerThatFailsKeepsAReplicaAtTheGateForThreeSeconds(t *testing.T) {
 	t.Parallel()
+	bugtest.Heavy(t)
 	holdTo(t, slices.Repeat(sizes[3:4], 3), 40, func(s *sim.Schedule) {
 		s.Faults = []sim.Fault{
 			{At: 2, For: 1, Do: sim.Kill, Whom: sim.Replicas, Count: 1, Number: 4},
