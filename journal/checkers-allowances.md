@@ -38,7 +38,7 @@ All are the lab's. [The outside check's](outside-check-allowances.md) are on its
 | Allowance | Why, and its bound |
 |---|---|
 | A key is owed only while the poll's shard has Q boxes | From edition 5 dealings go through them |
-| A crowd that the log shows puts a poll's last moment off | The rule's, by at most a quarter of the decryption window. Nothing checks that the crowd was real |
+| A crowd that the log shows puts a poll's last moment off | The rule's, by at most a quarter of the decryption window. Some voter of the shard must have waited in it |
 | A seal may say that the poll was full | Only if some ballot was refused as `OverWeight` |
 | A request's own draw window replaces the network's | The rule's |
 | A warning with no fault, if in the last minute a voter of any poll took over W to open it, or one of its own slept and had no receipt W before the close | The promise says so. In return every timely voter who is lost needs a warning |

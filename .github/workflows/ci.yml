@@ -13,6 +13,7 @@ jobs:
       - uses: actions/checkout@v4
         with:
           persist-credentials: false
+          fetch-depth: 0 # the previous release is built from the history
       - uses: actions/setup-go@v5
         with:
           go-version: "1.26"

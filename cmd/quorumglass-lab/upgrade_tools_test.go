@@ -25,10 +25,10 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 )
 
-// Of seven operators three stay on version 3.1, and a poll takes six.
+// Of seven operators three stay on the old release, and a poll takes six.
 const operators, oldOperators, threshold = 7, 3, 6
 
-// A desk has the commands and the second verifier of version 3.1.
+// A desk has the commands and the second verifier of an old release.
 type desk struct {
 	*testing.T
 	*devnet.Network
@@ -54,12 +54,7 @@ var oldKinds = map[string][]string{
 // Every kind of poll is at every stage as the edition begins, and all is done by the tools of version 3.1.
 func TestTheToolsOfVersion31WorkAcrossAnUpgrade(t *testing.T) {
 	bugtest.Heavy(t)
-	bugtest.Tool(t, "node")
-	today, source := product(t), buildVersion31(t)
-	next, err := trial.BuildImpatient(t.Context(), t.TempDir())
-	if err != nil {
-		t.Fatal(err)
-	}
+	today, source, next := product(t), buildRelease(t, version31), impatient(t)
 	for name, shards := range map[string]int{"boxes inside": 0, "boxes apart": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -69,13 +64,22 @@ func TestTheToolsOfVersion31WorkAcrossAnUpgrade(t *testing.T) {
 				for _, p := range polls {
 					d.check(p, gateway, today)
 				}
-				d.run("audit", "log", "--gateway", gateway)
 			}
+			d.checkLog()
 		})
 	}
 }
 
-// newDesk starts a network of version 3.1, and makes a standing roll.
+// impatient returns a build of today's source that does not wait an hour for the nodes that stay behind.
+func impatient(t *testing.T) string {
+	binary, err := trial.BuildImpatient(t.Context(), t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return binary
+}
+
+// newDesk starts a network of an old release, and makes a standing roll.
 func newDesk(t *testing.T, source string, config devnet.Config) *desk {
 	config.Binary, config.Profile, config.Ledgers, config.Gateways, config.Stakes = filepath.Join(source, "quorumglass"), "standard", 3, 2, devnet.EqualStakes(operators)
 	n := devnettest.Start(t, config)
@@ -250,7 +254,13 @@ func (d *desk) close(polls []*oldPoll) {
 	}
 }
 
-// check reads and audits a poll through one gateway, with each tool of version 3.1 and with today's audit.
+func (d *desk) checkLog() {
+	for _, gateway := range d.GatewayURLs() {
+		d.run("audit", "log", "--gateway", gateway)
+	}
+}
+
+// check reads and audits a poll through one gateway, with each tool of the old release and with today's audit.
 func (d *desk) check(p *oldPoll, gateway, today string) {
 	id, archive, via := fmt.Sprint(p.id), filepath.Join(d.TempDir(), "poll.zip"), "--gateway="+gateway
 	if job := d.job(p); job.Stage != api.Stage_STAGE_COMPLETE || len(job.Final.Absent) > 0 {
@@ -270,6 +280,6 @@ func (d *desk) check(p *oldPoll, gateway, today string) {
 	d.run("audit", archive)
 	d.exec(today, "audit", id, via)
 	verifier := filepath.Join(d.source, "web", "verifier", "audit.mjs")
-	d.exec("node", verifier, archive, "--genesis", d.GenesisPath)
-	d.exec("node", verifier, id, "--quick", "--gateway", gateway, "--genesis", d.GenesisPath)
+	d.exec(bugtest.Tool(d.T, "node"), verifier, archive, "--genesis", d.GenesisPath)
+	d.exec(bugtest.Tool(d.T, "node"), verifier, id, "--quick", "--gateway", gateway, "--genesis", d.GenesisPath)
 }

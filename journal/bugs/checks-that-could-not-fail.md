@@ -11,7 +11,7 @@
 | A crowd put a seal off on the gateways' word | Some voter of that shard must have waited for a second in it | `TestACrowdThatPutsASealOffHadAWaitingVoter` |
 | In the outside check, one voter whom the cap kept out let a gateway give up any number | It may give up as many as were kept out | a planted lie |
 | CI held whole nodes to no limit on time | It has those with time to spare. [Three that are missed](whole-nodes-miss-three-limits.md) are expected failures | `lab/sim/whole/limits_test.go` |
-| CI played no upgrade from a real release | It builds 4.0 from the history. A clone without that commit skips the tests, and `.ci/run` says so at its end | `TestAnUpgradeFromThePreviousRelease`, `TestReplicasOfThisReleaseAndThePreviousGiveOneSnapshot` |
+| CI played no upgrade from a real release | It builds 4.0 from the history. A clone without that commit skips the test, and `.ci/run` says so at its end | `TestAnUpgradeFromThePreviousRelease` |
 | Tests of real processes in `audit` and `client` raced a close 20 to 30 s ahead | They close an hour ahead, and close early after their receipts | the same tests |
 
 **The expected failures.** Each of the 84 that are not heavy failed with its bug's message. In the first survey one failed because the product did not build, which would have passed for its bug.
