@@ -12,7 +12,9 @@ It looked for a lost receipt, a wrong total, a voter lost with no warning, and a
 | [Locked polls' dealings](dealings-on-thin-links.md) | Replicas whose `fsync` takes 2 s: with boxes of 4.0, with replicas of 4.0, and with a replica killed | Processes |
 | [Lost dealings](members-named-for-the-keepers-lack.md) | Windows of 8 s to 10 minutes, whether or not the members had been on since the key | Simulated time |
 | [Idle knocks](motion-waits-for-a-long-dead-gateway.md) | A gateway, or the ledger, cut off for up to 9 s before a motion, at each phase of the knocks, near and far. None warned or waited | Simulated time |
+| The same | A gateway that was frozen for 40 s held up no motion. When it woke just before a close, its voter was counted. Both results warned | Processes |
 | The line, spares and the ration | 70 polls at 200 ms, with two members of seven cut off. Then a box was cut off, or all restarted, with or without the ledger, or no member reached one. All completed | Simulated time |
+| Short polls in line, and an operator's front | 170 polls with 10 s to decrypt, at 20 and 200 ms, with one member of three cut off. Then all boxes restarted, or no member reached one. All completed. In the last case, at 200 ms, the slowest ended 5.5 s after its total | Simulated time, where processors are never short |
 
 ## Tests that were rewritten
 
