@@ -22,13 +22,19 @@ func (t decisions) noteUndated() error {
 	add := func(d decision) {
 		err = cmp.Or(err, exec(t.s, "INSERT OR IGNORE INTO decisions VALUES (?, ?, ?, ?, ?)", d.subject, d.name, int64(d.number), d.timeMs, d.value))
 	}
+	// Version 4.0 may have used the store since a decision was noted, and what it changed is the later.
+	correct := func(d decision) {
+		err = cmp.Or(err, exec(t.s, "UPDATE decisions SET time_ms = max(?4, time_ms + 1), value = ?5 WHERE (subject, name, number) = (?1, ?2, ?3) AND value != ?5",
+			d.subject, d.name, int64(d.number), d.timeMs, d.value))
+	}
 	for _, name := range settings {
 		add(decision{topic: topic{"", name}})
 	}
 	for _, p := range polls {
 		for about, field := range p.decidedFields() {
-			if !reflect.ValueOf(field).Elem().IsZero() {
-				add(decision{about, p.numberIf(about), 0, inJSON(field)})
+			d := decision{about, p.numberIf(about), 0, inJSON(field)}
+			if correct(d); !reflect.ValueOf(field).Elem().IsZero() {
+				add(d)
 			}
 		}
 		if p.IsRoll && p.Number != 0 {
@@ -44,6 +50,7 @@ func (t decisions) noteUndated() error {
 	}
 	team, unread := t.ofTeam()
 	for _, d := range team {
+		correct(d)
 		add(d)
 	}
 	return cmp.Or(err, unread, t.noteLostProfiles())
@@ -67,6 +74,11 @@ func (t decisions) ofTeam() (map[topic]decision, error) {
 			if about := (topic{colleagueSubject(c.Name), part}); value != "" {
 				all[about] = decision{about, 0, max(givenMs[about], all[about].timeMs+1), value}
 			}
+		}
+	}
+	for role, timeMs := range givenMs {
+		if all[role].value == "" { // also if that version left them behind in a move, which the log does not say
+			all[role] = decision{topic: role, timeMs: timeMs}
 		}
 	}
 	return all, cmp.Or(err, unread)
@@ -127,6 +139,8 @@ func (t decisions) join() (taken map[topic]bool, _ error) {
 	err, taken = cmp.Or(err, unread, unlisted, unknown), map[topic]bool{}
 	for about, other := range others {
 		if keepsTeam && strings.HasPrefix(about.subject, "@") {
+			// The console now has that account, so only its dates can keep this backup's team out of the next restore.
+			err = cmp.Or(err, exec(t.s, "INSERT INTO main.decisions VALUES (?1, ?2, 0, ?3, '') ON CONFLICT DO UPDATE SET time_ms = max(time_ms, ?3)", about.subject, about.name, other.timeMs))
 			continue
 		}
 		if d, isKnown := own[about]; !isKnown || d.yieldsTo(other, hasNews) {
