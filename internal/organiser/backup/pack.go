@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/quorumglass/quorumglass/internal/organiser/store"
 )
@@ -50,6 +51,16 @@ func packArchive(packed *tar.Writer, path string) error {
 	return err
 }
 
+// isWhole is false of a sparse file, which pack never writes, and of which a few bytes can stand for terabytes.
+func isWhole(header *tar.Header) bool {
+	for key := range header.PAXRecords {
+		if strings.HasPrefix(key, "GNU.sparse.") {
+			return false
+		}
+	}
+	return header.Typeflag == tar.TypeReg
+}
+
 // unpack returns the files that it has added, even if it fails.
 func (a *Archives) unpack(r io.Reader) (added []string, err error) {
 	for packed := tar.NewReader(r); ; {
@@ -59,6 +70,9 @@ func (a *Archives) unpack(r io.Reader) (added []string, err error) {
 		}
 		if err != nil {
 			return added, err
+		}
+		if !isWhole(header) {
+			return added, errNotABackup
 		}
 		path, isNew, err := a.add(header.Name, packed)
 		if isNew {

@@ -98,6 +98,9 @@ func (c *Console) unpack(w io.Writer, backup *bufio.Reader, ask func() (string, 
 
 // convert brings the store at path into the present format, and seals its secrets with this console's key.
 func (c *Console) convert(path string, keys store.Keys) error {
+	if err := store.CheckInert(path); err != nil {
+		return err
+	}
 	backup, err := store.Open(path, keys)
 	if err != nil {
 		return err

@@ -38,6 +38,23 @@ func CopyFile(w io.Writer, r io.Reader) error {
 	return err
 }
 
+// CheckInert comes before a file from elsewhere is opened as a store. One that computes its rows could fill the disk.
+func CheckInert(path string) error {
+	db, err := openPrivate(path, nil)
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	// A restore does not read a backup's view of voters.
+	computes, err := one[bool](db, `SELECT EXISTS (SELECT 1 FROM sqlite_schema s WHERE CASE s.type
+		WHEN 'index' THEN false WHEN 'view' THEN s.name != 'voters'
+		WHEN 'table' THEN s.rootpage = 0 OR EXISTS (SELECT 1 FROM pragma_table_xinfo(s.name) WHERE hidden) ELSE true END)`)
+	if computes {
+		return DamagedError{path}
+	}
+	return err
+}
+
 // CheckIntegrity reads the whole file.
 func (s *Store) CheckIntegrity() error {
 	health, err := one[string](s.db, "PRAGMA integrity_check")
