@@ -58,12 +58,25 @@ func (m *meeting) moveTogether(polls ...library.Poll) {
 	for _, poll := range polls {
 		m.move(poll)
 	}
-	gateway, err := client.NewGateway(m.gateway, http.DefaultClient)
+	m.awaitListed(m.gateway, len(polls))
+}
+
+// moveFirst returns once every gateway lists the motion as open. A page that sees it open asks who is voting.
+func (m *meeting) moveFirst(poll library.Poll) uint64 {
+	number := m.move(poll)
+	for _, url := range m.GatewayURLs() {
+		m.awaitListed(url, 1)
+	}
+	return number
+}
+
+func (m *meeting) awaitListed(url string, openPolls int) {
+	gateway, err := client.NewGateway(url, http.DefaultClient)
 	must(m.t, err)
 	if !eventually(func() bool {
 		list, _ := gateway.Ballots.GetAgenda(m.t.Context(), &api.GetAgendaRequest{Roll: m.id})
 		open := slices.DeleteFunc(list.GetItems(), func(item *api.GetAgendaResponse_Item) bool { return item.Stage != api.Stage_STAGE_VOTING })
-		return len(open) == len(polls)
+		return len(open) == openPolls
 	}) {
 		m.t.Fatal("the gateway does not list the motions as open")
 	}

@@ -47,7 +47,7 @@ func TestASharedPhoneSaysWhoseVoteItIs(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := n.convene(t, 4)
-			m.move(library.Poll{Title: "Buy the boathouse", Changes: 2})
+			m.moveFirst(library.Poll{Title: "Buy the boathouse", Changes: 2})
 			page := b.incognito(t, "").open(t, phone, "about:blank")
 			page.reopen(script, organising.NamedLink(own+m.pathOf(0), "Gus"))
 			page.wantReceipt("counted", page.castOption(0))
@@ -77,7 +77,7 @@ func TestASharedPhoneSaysWhoseVoteItIs(t *testing.T) {
 
 	t.Run("the next motion, on a phone that two have used", func(t *testing.T) {
 		m, line := n.convene(t, 4), b.newDevice(t, own)
-		first := m.move(library.Poll{Title: "Paint it red"})
+		first := m.moveFirst(library.Poll{Title: "Paint it red"})
 		const ida = "Ida <b>Åberg</b> & co"
 		page := line.open(phone, organising.NamedLink(m.pathOf(0), "Hal"))
 		page.wantReceipt("counted", page.castOption(0))
@@ -104,7 +104,7 @@ func TestASharedPhoneSaysWhoseVoteItIs(t *testing.T) {
 
 	t.Run("the next motion, after plain links of two gateways", func(t *testing.T) {
 		m := n.convene(t, 4)
-		first := m.move(library.Poll{Title: "Paint it red", Changes: 1})
+		first := m.moveFirst(library.Poll{Title: "Paint it red", Changes: 1})
 		page := b.incognito(t, "").open(t, phone, own+m.pathOf(0))
 		page.wantReceipt("counted", page.castOption(0))
 		page.follow(other + m.pathOf(1))
@@ -145,7 +145,7 @@ func TestASharedPhoneSaysWhoseVoteItIs(t *testing.T) {
 
 	t.Run("two tabs, with links that have no names", func(t *testing.T) {
 		m, device := n.convene(t, 4), b.incognito(t, "")
-		m.move(library.Poll{Title: "Paint it red"})
+		m.moveFirst(library.Poll{Title: "Paint it red"})
 		hal := device.open(t, phone, own+m.pathOf(0))
 		hal.await("main[data-screen=questions] .holder", m.numberOf(0))
 		hal.inspect("shared-unnamed")
