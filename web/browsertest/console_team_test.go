@@ -73,6 +73,7 @@ func (s *team) admit(name, role, hash string) *tab {
 	s.fill("team-name", name+"@example.org", "team-role", role)
 	s.press("#give-role", kb.Enter) // the last one's news may lie over it
 	s.await("#team", name+"@example.org")
+	s.holds("team-name", "", "team-role", "scrutineer")
 	page := s.signInAt(s.browser.incognito(s.t, ""), name, hash)
 	page.await("#me", name)
 	return page

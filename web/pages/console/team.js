@@ -56,6 +56,7 @@ function newcomerForm() {
     await api("PUT", "team", asked);
     const news = `${asked.name} can now sign in${me.shared ? ` at ${location.origin}` : ", once the console is shared"}. No mail is sent to them.`;
     asked.name = element.querySelector("input").value = "";
+    asked.role = element.querySelector("select").value = "scrutineer"; // or it would be kept as unsent, and offered for the next
     return news;
   };
   const element = form("give-role", "Give them that role", add, h("div.fields",
