@@ -11,19 +11,20 @@ import (
 // the others are left to the guess. What was decided of the earlier file's rows is asked again.
 func readAsBefore(guess, before Reading, top, topBefore roll.Row) Reading {
 	hasHeadings := before.Layout.Header
+	places, placesBefore := placesByHeading(top), placesByHeading(topBefore)
 	placeOf := func(column int) int {
 		if column <= 0 || (!hasHeadings && len(top.Cells) != len(topBefore.Cells)) {
 			return 0
 		}
-		heading := topBefore.Cell(column)
-		isSame := func(cell string) bool { return strings.EqualFold(cell, heading) }
-		if !hasHeadings || (column <= len(top.Cells) && isSame(top.Cell(column))) {
+		heading := strings.ToLower(topBefore.Cell(column))
+		if !hasHeadings || (heading == "" && column <= len(top.Cells) && top.Cell(column) == "") {
 			return column
 		}
-		if heading == "" {
-			return 0
+		// Columns that share a heading keep their order.
+		if nth, found := slices.BinarySearch(placesBefore[heading], column); heading != "" && found && nth < len(places[heading]) {
+			return places[heading][nth]
 		}
-		return 1 + slices.IndexFunc(top.Cells, isSame)
+		return 0
 	}
 	isKnown := map[int]bool{}
 	for column := range topBefore.Cells {
@@ -78,4 +79,14 @@ func readAsBefore(guess, before Reading, top, topBefore roll.Row) Reading {
 		}
 	}
 	return r
+}
+
+// placesByHeading has the headings in small letters.
+func placesByHeading(top roll.Row) map[string][]int {
+	places := map[string][]int{}
+	for i := range top.Cells {
+		heading := strings.ToLower(top.Cell(i + 1))
+		places[heading] = append(places[heading], i+1)
+	}
+	return places
 }

@@ -27,6 +27,10 @@ func TestAnotherFileIsReadAsTheEarlierOneWas(t *testing.T) {
 			"Email,Weight\na@x.org,2", "Email,Weight,Language\na@x.org,2,fr",
 			roll.Layout{Header: true, Email: 1}, roll.Layout{Header: true, Email: 1, Language: 3},
 		},
+		"two columns with one heading move": {
+			"Name,Address,Address\nAnn,1 High Street,Ely", "Unit,Name,Address,Address\nA,Ann,1 High Street,Ely",
+			roll.Layout{Header: true, Name: 1, Postal: []int{2, 3}}, roll.Layout{Header: true, Name: 2, Postal: []int{3, 4}},
+		},
 		"there are no headings": {"a@x.org,N", "b@x.org,S", roll.Layout{Email: 1, Group: 2}, roll.Layout{Email: 1, Group: 2}},
 		"headings are added":    {"a@x.org,N", "Name,Email\nBo,b@x.org", roll.Layout{Email: 1, Group: 2}, roll.Layout{Header: true, Email: 2, Name: 1}},
 		"headings are dropped":  {"Email,Branch\na@x.org,N", "a@x.org,N", roll.Layout{Header: true, Email: 1, Group: 2}, roll.Layout{Email: 1}},
