@@ -58,6 +58,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A member could vote in two constituencies through a library](one-gateway-let-a-voter-move.md)
 - [Replacing a holder's link shows whose proxies they hold](log-shows-a-holder.md)
 - [After a restart, one leaver who has voted stops every move](restarted-program-moves-nobody.md)
+- [Paper saves no contest with too few online ballots, and no page names its winner](paper-is-outside-the-network.md)
 
 ## Mended since, now a stated limit, or only in earlier versions
 
@@ -87,6 +88,8 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A review of the fixes to elections, and of the module's check of dealings](review-of-elections.md)
 - [A restore brought back an outdated return, and hid a lack of quorum](restore-undid-a-count-and-a-quorum.md)
 - [A restore undid whatever nobody had thought to keep](restore-undid-decisions.md)
+- [A restore gave roles that nobody meant to give](restore-gave-a-role.md)
+- [A small backup could fill the disk](small-backup-filled-the-disk.md)
 - [A restore certified a result that a reset had undone](restore-certified-an-undone-result.md)
 - [Leads in the tools: rounded weights, a stale group, and a reset that was applied twice](leads-in-the-tools.md)
 - [A roll that was made again took the first one's history](second-roll-took-the-firsts-history.md)
@@ -829,6 +832,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A review of the keyring's locks, parents fetched together, and replacing a party](review-of-the-keyring-and-replacements.md)
 - [A review of version 4.1's cheaper close](review-of-the-cheaper-close.md)
 - [A review of version 4.1's fixes to the replicas, the boxes and the reset](review-of-replicas-and-boxes.md)
+- [A review of dated decisions, the schedule of totals and the decoders](review-of-restores-and-decoders.md)
 - [A review of edition 6, and of how a replica stores](review-of-edition-6.md)
 - [A review of the handover's token, the gate and named payments in the store](review-of-the-token-and-the-gate.md)
 - [Second review: "in line", the naming of voters, and knocks](review-2-casting.md)
