@@ -18,7 +18,7 @@ const messages = /** @type {const} */ ({
     8 closed Closed, 9 final Final, 10 payment Payment, 11 leaves []uint64, 12 dealings []Dealing, 13 shares []Share,
     14 turnout Turnout, 15 batchesSigned []uint32, 16 anchors []Anchor, 17 sealed Sealed, 18 roll Roll, 19 holds []Hold,
     20 replaced uint32, 25 lost []uint32, 30 signed []Signed, 100 moves []Moved, 101 stored []uint32, 102 unlocked Unlocked, 103 carried Carried, 200 refusals uint32,
-    300 edition uint32, 301 overWeight uint32, 302 gatewaysServed uint32, 400 votersLeft uint32`,
+    300 edition uint32, 301 overWeight uint32, 302 gatewaysServed uint32, 400 votersLeft uint32, 401 keptOut []uint32`,
   Anchor: "1 member uint32, 2 hash bytes",
   JobSpec: `1 title string, 2 questions []Question, 3 committee uint32, 4 threshold uint32, 5 registrar hex, 6 maxVoters uint32,
     7 maxWeight uint64, 8 minBallots uint32, 9 closesMs int64, 10 keygenWindowMs int64, 11 decryptWindowMs int64, 12 fee uint64,
