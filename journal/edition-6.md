@@ -27,4 +27,6 @@ A poll's record proves its edition, as before. So a client can demand of a poll 
 
 ## How it is pinned
 
+**Edition 6 is frozen.** Its recording is never made again, and a further rule needs edition 7.
+
 [`TestEdition6IsAsItWasRecorded`](../internal/protocol/rules/frozen_test.go) replays the entries of every test of the rules that ends in edition 6, and wants the same refusals, outcomes, leaves and stored state. The recording is data, so a later change to those tests does not move it.

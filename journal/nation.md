@@ -388,4 +388,5 @@ Windows are the median gateway's, as size and use. Stubs are 32 times that gatew
 
 **The last were last** because their seals waited, for up to 5.7 s. Half of the last tenth were of the shard whose box had been paused.
 
-**What one run does not show.** Hosts took 6% on average, against 4 to 8% before, but we did not look for a box as starved as last time. The backlog cleared with little to spare, so a slower box in that shard could still lose voters. A killed replica took 22 and 33 s to be level again.
+**What one run does not show.** The checker has since learned to fail a run in which the lab begins, after the close, a voter who was due in time for a receipt. The histories are gone, so we cannot say whether any of the 18 was such a one.
+Hosts took 6% on average, against 4 to 8% before, but we did not look for a box as starved as last time. The backlog cleared with little to spare, so a slower box in that shard could still lose voters. A killed replica took 22 and 33 s to be level again.
