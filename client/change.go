@@ -41,6 +41,10 @@ type sequel struct {
 }
 
 func (r *StandingRoll) change(ctx context.Context, e edit) error {
+	return election.Replanning(func() error { return r.tryChange(ctx, e) })
+}
+
+func (r *StandingRoll) tryChange(ctx context.Context, e edit) error {
 	return r.following(ctx, func(roll *organising.VoterRoll) error {
 		open, closed, err := r.pollsToPlanBy(ctx, e)
 		if err != nil {
@@ -57,7 +61,7 @@ func (r *StandingRoll) change(ctx context.Context, e edit) error {
 			return r.book.payOwed(ctx)
 		}
 		if len(change.Generations) > 0 {
-			if err := election.AwaitSeals(ctx, r.network.client(), closed); err != nil {
+			if err := election.AwaitSeals(ctx, r.network.client(), closed, open.ids()); err != nil {
 				return err
 			}
 		}
@@ -86,7 +90,7 @@ func (r *StandingRoll) pollsToPlanBy(ctx context.Context, e edit) (open openPoll
 			return open, closed, err
 		}
 		awaited[unsealed[at].Id] = true
-		if err := election.AwaitSeals(ctx, r.network.client(), []uint64{unsealed[at].Id}); err != nil {
+		if err := election.AwaitSeals(ctx, r.network.client(), []uint64{unsealed[at].Id}, open.ids()); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -171,6 +175,13 @@ func (all openPolls) byClose() (open openPolls, closed []uint64) {
 		}
 	}
 	return open, closed
+}
+
+func (all openPolls) ids() (ids []uint64) {
+	for _, job := range all {
+		ids = append(ids, job.Id)
+	}
+	return ids
 }
 
 func (all openPolls) contests() openPolls {

@@ -32,6 +32,8 @@ type club struct {
 	// The link is down once it has carried a call of the method last.
 	last                              atomic.Pointer[string]
 	isDown, losesBallots, losesWrites atomic.Bool
+	// afterList is called once, and holds back a list of polls that has been read.
+	afterList atomic.Pointer[func()]
 }
 
 const members = 20
@@ -56,6 +58,11 @@ func (c *club) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	if last := c.last.Load(); last != nil && strings.HasSuffix(request.URL.Path, *last) {
 		c.isDown.Store(true)
+	}
+	if strings.HasSuffix(request.URL.Path, "ListJobs") {
+		if hold := c.afterList.Swap(nil); hold != nil {
+			defer (*hold)()
+		}
 	}
 	return c.sound.RoundTrip(request)
 }

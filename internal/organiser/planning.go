@@ -24,6 +24,10 @@ type Destination func(plan rollchange.Plan, revision uint64) error
 // beginChange reads a roll from the network, has the core plan a change to it, and stores that. A standing roll is given by its own row.
 // Nothing else may change the roll meanwhile, so it needs d.acting, or a register's turn. To may be nil.
 func (d *Desk) beginChange(ctx context.Context, id string, request rollchange.Request, to Destination) error {
+	return election.Replanning(func() error { return d.tryToBeginChange(ctx, id, request, to) })
+}
+
+func (d *Desk) tryToBeginChange(ctx context.Context, id string, request rollchange.Request, to Destination) error {
 	if err := d.by.Need(staff.Run); err != nil {
 		return err
 	}
@@ -84,9 +88,11 @@ func (d *Desk) electionsAmong(ctx context.Context, unsealed []*api.Job) (electio
 
 // awaitSeals does nothing for a plan that ends no link, and gives out no weight in a poll that it took for closed. This computer's clock may be fast.
 func (d *Desk) awaitSeals(ctx context.Context, plan rollchange.Plan, unsealed []rollchange.OpenPoll) error {
-	var closed []uint64
+	var closed, open []uint64
 	for _, p := range unsealed {
-		if a := plan.Amendment; p.HasClosed && p.Number != 0 && (a.Left+a.Renewed > 0 || (len(a.Members) > 0 && !p.Spec.GetUnweighted())) {
+		if !p.HasClosed {
+			open = append(open, p.Number)
+		} else if a := plan.Amendment; p.Number != 0 && (a.Left+a.Renewed > 0 || (len(a.Members) > 0 && !p.Spec.GetUnweighted())) {
 			closed = append(closed, p.Number)
 		}
 	}
@@ -97,7 +103,7 @@ func (d *Desk) awaitSeals(ctx context.Context, plan rollchange.Plan, unsealed []
 	if err != nil {
 		return err
 	}
-	return election.AwaitSeals(ctx, c, closed)
+	return election.AwaitSeals(ctx, c, closed, open)
 }
 
 func (d *Desk) readWeights(ctx context.Context, open []rollchange.OpenPoll, seen *sighting) error {

@@ -805,6 +805,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [An operator's write that had been made was called expired](made-write-called-expired.md)
 - [A poll was refused since its price had risen after its quote](price-rose-after-its-quote.md)
 - [A fast clock let shares vote twice](fast-clock-let-shares-vote-twice.md)
+- [An extension at the close let shares vote twice](extension-let-shares-vote-twice.md)
 - [A timeout in an election became a TypeError](timeout-became-a-typeerror.md)
 - [A voter who was kept out and then counted left a warning](counted-voter-left-a-warning.md)
 - [A cancelled contest was not found once it was outlived, if an earlier one was launched again](outlived-contest-after-a-relaunch.md)

@@ -156,16 +156,23 @@ export async function openPollsOf(writer, requester, roll, options) {
 /**
  * Comes before a change that ends links or gives out weight, and returns once those of a roll's polls that have closed are sealed.
  * Until then a ballot that came in time may be on its way, and the ledger would refuse it as Revoked.
- * @type {(writer: Writer, unsealed: Pick<OpenPoll, "id" | "stage" | "closesMs">[], options?: Retrying) => Promise<void>}
+ * It gives the ids of those that turn out to have been extended instead.
+ * @type {(writer: Writer, unsealed: Pick<OpenPoll, "id" | "stage" | "closesMs">[], options?: Retrying) => Promise<number[]>}
  */
 export async function awaitSeals(writer, unsealed, options) {
   const awaitsSeal = (/** @type {{stage: string, closesMs: number}} */ { stage, closesMs }) => stage === "Voting" && closesMs <= Date.now();
+  const extended = [];
   for (const { id } of unsealed.filter(awaitsSeal)) {
     try {
-      for await (const status of watch(writer, id, options)) if (!awaitsSeal(status)) break;
+      for await (const status of watch(writer, id, options)) {
+        if (awaitsSeal(status)) continue;
+        if (status.stage === "Voting") extended.push(id);
+        break;
+      }
     } catch (error) {
       if (error instanceof Refusal && error.reason === "NotFound") continue;
       throw new Refusal("TooEarly", `poll ${id} has closed, and is still counting ballots that came in time, so the roll was not changed; try again in a minute`);
     }
   }
+  return extended;
 }

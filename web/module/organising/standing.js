@@ -48,6 +48,9 @@ import { weightsCast, weightsSpent } from "./weights.js";
 /** The most generations that one write can raise. */
 const mostRaised = 1000;
 
+/** Says that a change must be planned again. */
+class ExtendedMeanwhile extends Refusal {}
+
 export class StandingRoll {
   #desk;
   /** @type {number[] | undefined} */
@@ -291,15 +294,23 @@ export class StandingRoll {
    * @type {(plan: (roll: Roll, open: OpenPoll[]) => Planned | Promise<Planned>, options?: Retrying, list?: Terms[], seat?: Seat) => Promise<void>}
    */
   async #change(plan, options, list, seat) {
-    const { book, writer } = this.#desk;
-    await book.change(async (roll) => {
+    const { book } = this.#desk;
+    const attempt = () => book.change(async (roll) => {
       const { unsealed, open } = await this.#pollsToPlanBy(Boolean(list), options);
       const change = await plan(roll, open);
       const sizes = this.#sizesAfter(roll, change ? rollAfter(roll, change) : roll, contestsAmong(open), list, seat);
       if (!change) return book.pay(sizes, options).then(() => false);
-      if (change.generations) await awaitSeals(writer, unsealed, options);
+      if (change.generations) await this.#awaitSeals(unsealed, open, options);
       return { ...change, sequel: { ...change.sequel, sizes, seat } };
     }, options);
+    await attempt().catch((error) => (error instanceof ExtendedMeanwhile ? attempt() : Promise.reject(error)));
+  }
+
+  /** A plan is void if a poll that it took for closed has been extended. @type {(unsealed: OpenPoll[], open: OpenPoll[], options?: Retrying) => Promise<void>} */
+  async #awaitSeals(unsealed, open, options) {
+    const extended = await awaitSeals(this.#desk.writer, unsealed, options);
+    if (extended.every((id) => open.some((poll) => poll.id === id))) return;
+    throw new ExtendedMeanwhile("TooEarly", "a poll that seemed closed has been extended, so the roll was not changed; try again");
   }
 
   /**
@@ -314,7 +325,7 @@ export class StandingRoll {
       const closed = unsealed.find((poll) => !open.includes(poll) && !poll.spec.unweighted && !awaited.has(poll.id));
       if (!hasList || !closed) return { unsealed, open };
       awaited.add(closed.id);
-      await awaitSeals(this.#desk.writer, [closed], options);
+      await this.#awaitSeals([closed], open, options);
     }
   }
 

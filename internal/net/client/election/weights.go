@@ -82,7 +82,7 @@ func WeightsSpent(ctx context.Context, c *client.Client, unsealed []*api.Job) (m
 			if job.Spec().GetElectorate() == nil || job.Spec().Unweighted || isOpen(job, time.Now()) || job.Stage == api.Stage_STAGE_FAILED || contest.Outlived {
 				continue
 			}
-			if err := AwaitSeals(ctx, c, []uint64{job.Id}); err != nil {
+			if _, err := awaitSeal(ctx, c, job.Id); err != nil {
 				return nil, err
 			}
 			cast, err := WeightsCast(ctx, c, job.Id)
