@@ -835,6 +835,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A review of version 4.1's fixes to the replicas, the boxes and the reset](review-of-replicas-and-boxes.md)
 - [A review of dated decisions, the schedule of totals and the decoders](review-of-restores-and-decoders.md)
 - [A review of edition 6, and of how a replica stores](review-of-edition-6.md)
+- [A review of named payments, of edition 6's last rules, and of changes of a roll](review-of-named-payments-and-rolls.md)
 - [A review of the handover's token, the gate and named payments in the store](review-of-the-token-and-the-gate.md)
 - [Second review: "in line", the naming of voters, and knocks](review-2-casting.md)
 - [Second review: the clients, the audits, the console and the pages](review-2-clients.md)
