@@ -18,6 +18,8 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A crowd of changes from new devices collapsed](changes-from-new-devices-collapse.md)
 - [One poll's opening rush shut out others' voters, with no warning](opening-rush-left-no-warning.md)
 - [Gateways that lag get more requests, and so lag more](lag-feeds-itself.md)
+- [A link that was full of members' pictures lost voters, and the result was clean](full-link-lost-voters.md)
+- [Confirmations at a far gateway kept voters from opening their polls, with no warning](confirmations-kept-voters-from-opening.md)
 - [Replicas that restart together can take over 2 s to serve, and voters in line are lost](slow-restart-loses-voters.md)
 - [Shares were put off in a rush that was no overload](shares-put-off-without-an-overload.md)
 - [Dealings were given up while they crossed a thin link](dealings-on-thin-links.md)
@@ -175,8 +177,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Nearly full boxes never freed expired ballots](full-boxes-keep-expired-ballots.md)
 - [New polls, a restart or a handover silenced an operator whose disk was slow](keyring-syncs-silence-an-operator.md)
 - [Boxes that restarted in a large close dropped their line, and most polls failed](restarted-boxes-drop-their-line.md)
-- [Confirmations at a far gateway kept voters from opening their polls, with no warning](confirmations-kept-voters-from-opening.md)
-- [A link that was full of members' pictures lost voters, and the result was clean](full-link-lost-voters.md)
 - [An operator that was starved of processors said that its disk hung](starved-operator-blames-its-disk.md)
 - [An election's pictures ran into the rate for downloads, and timely members were late](pictures-ran-into-the-rate.md)
 - [Behind a slow proxy everybody had room, and uploads kept stubs from their dates](room-for-all-behind-a-slow-proxy.md)

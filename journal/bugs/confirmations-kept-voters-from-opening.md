@@ -24,4 +24,4 @@ A reply of 51 bytes that was then evicted was charged its deposit of 256 KiB as 
 
 **Left.** A voter's call that is refused for the rate is not noted. Opening a poll has no rate, but finding the ballot that a change replaces has. Nor is a shortage of the memory for calls while the gateway is out of touch with the ledger.
 
-**Test.** `TestVotersWhoConfirmAGuessWaitForNoTurn`, `TestAMeteredRequestLeavesItsMemoryToThoseWithNoRate`, `TestAnEvictedReplyOfKnownSizeWastesNoMoreThanThat`, `TestOnlyACrowdOfNewcomersMakesABudgetShort`, `TestAShortageOfVotersMemoryIsADelay`
+**Test.** `TestVotersWhoConfirmAGuessWaitForNoTurn`, `TestAMeteredRequestLeavesItsMemoryToThoseWithNoRate`, `TestAnEvictedReplyOfKnownSizeWastesNoMoreThanThat`, `TestOnlyACrowdOfNewcomersMakesABudgetShort`, `TestAShortageOfVotersMemoryIsADelay`. The refusal for the rate has `TestBugALookUpThatIsRefusedForTheRateLeavesNoWarning`.

@@ -22,4 +22,4 @@
 
 **Left.** Those voters are still late. Nothing shows a link that only voters cross, as when the keepers are on a private network, or one that drops packets and keeps no queue. The second sign has been tried only on the simulated network.
 
-**Test.** `TestSlowDetailsWarnOnlyIfTheGatewaysLinkIsFull`
+**Test.** `TestSlowDetailsWarnOnlyIfTheGatewaysLinkIsFull`. What is left has `TestBugPicturesThatFillALinkMakeTimelyMembersLate` and `TestBugAFullLinkThatOnlyVotersCrossLeavesNoWarning`.
