@@ -834,6 +834,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A review of version 4.1's cheaper close](review-of-the-cheaper-close.md)
 - [A review of version 4.1's fixes to the replicas, the boxes and the reset](review-of-replicas-and-boxes.md)
 - [A review of dated decisions, the schedule of totals and the decoders](review-of-restores-and-decoders.md)
+- [A review of the line, the operators' front, and the warning of a full link](review-of-the-line-and-the-full-link.md)
 - [A review of edition 6, and of how a replica stores](review-of-edition-6.md)
 - [A review of named payments, of edition 6's last rules, and of changes of a roll](review-of-named-payments-and-rolls.md)
 - [A review of the handover's token, the gate and named payments in the store](review-of-the-token-and-the-gate.md)
