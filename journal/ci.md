@@ -307,3 +307,8 @@ The rest is work, and no longer waiting: `organiser` took 675 s, the browser's t
 ea7a0e2a passed on a clean clone, and then failed two tests on the same machine. One was [a race in the boxes](bugs/spare-checked-after-a-hang-up.md).
 In the other, the build cache had left under 15% of the disk free, so the boxes rightly took no ballots of version 2. Boxes on simulated time now see an empty disk, unless the test gives them another.
 Tests of real processes still need a fifth of the disk free.
+
+## `TestPresence`, once more
+
+It failed under the race detector at f5e4a179, in a run that took it 71 s: an operator that spoke only to replica 2 was marked away. Alone under the detector, six at a time on two cores, it then passed 72 times of 72.
+So the failure was **not reproduced**. We take it that the other networks in its process held that replica up for four seconds, and it now runs alone, with the same times and assertions. A replica that is rarely slow to open after an outage would look the same.

@@ -130,3 +130,14 @@ The second runs at e3f40f91. The lab's voters and observer are in the busy time.
 | The longer wait for a key, ms | 181, 149, 141 | 131, 159, 161 |
 
 The ranges overlap. The large poll's median is 25 ms worse, mostly before its seal, which took either 66 or about 87 ms. No lone poll was timed on far links.
+
+## `rush` after the mends of overload and handovers
+
+These are the worst tallies in seconds, in turns on a machine of its own. Every run that ended passed.
+
+| | ea7a0e2a | Later | |
+|---|--:|--:|---|
+| Against bee0c269 | 0.99 | 1.10, 1.07, 1.21 | our limit on time cut two of the first three off |
+| Against f5e4a179 | 2.78, 2.82, 1.18 | 2.12, 0.97, 1.09 | the host was busy in all but the last pair |
+
+In that last pair all nodes took 375 and 373 s of CPU. These show no difference, and could hide one of a tenth.

@@ -149,7 +149,7 @@ func TestWithoutAQuorum(t *testing.T) {
 }
 
 func TestPresence(t *testing.T) {
-	t.Parallel()
+	// It runs alone: a replica that other networks in this process hold up for four seconds truly hears nobody.
 	const awayAfter = 4 * time.Second
 	c := newCluster(t, 3, func(g *genesis.Genesis) { g.AwayAfterMs = awayAfter.Milliseconds() })
 	isAway := func(m *member) bool {
