@@ -312,3 +312,6 @@ Tests of real processes still need a fifth of the disk free.
 
 It failed under the race detector at f5e4a179, in a run that took it 71 s: an operator that spoke only to replica 2 was marked away. Alone under the detector, six at a time on two cores, it then passed 72 times of 72.
 So the failure was **not reproduced**. We take it that the other networks in its process held that replica up for four seconds, and it now runs alone, with the same times and assertions. A replica that is rarely slow to open after an outage would look the same.
+
+In the next run `TestTheLargestLastingDealingFitsBesideItsKeyPart` failed in the same package and lane. Its replicas could not even answer new connections in time, and it was told to ask again with new words. It now runs alone too.
+Both point to one cause that is **not mended**: under the detector this package's networks race the real clock side by side. They belong on simulated time.

@@ -79,7 +79,7 @@ func TestLastingWorkIsKeptByTheReplicas(t *testing.T) {
 
 // A poll may have dealings that all but fill a message, and a carrier adds the key part. The replicas do not look inside either.
 func TestTheLargestLastingDealingFitsBesideItsKeyPart(t *testing.T) {
-	t.Parallel()
+	// It runs alone: if the replicas are starved while they store so much, the words lapse and the carrier must ask again.
 	c := newFifthCluster(t, nil)
 	spec := c.spec(c.now().Add(votingTime))
 	spec.LockKey = c.newMember().secret.PublicFor(bfv.V3).Bytes()
